@@ -73,15 +73,17 @@ pub enum Resource {
     UploadMemory,
     /// The same for promotions, which must not wait for uploads to a slow archive.
     PromotionMemory,
+    /// The same for the rebuild of all warm copies of a node, which must not delay promotions.
+    RebuildMemory,
     /// The bytes that this node fetches for repairs. A peer call keeps running after its caller has
     /// given up and retried, so only the recipient can bound them.
     RepairMemory,
     /// The bytes that background work has requested from the archive.
     BackgroundArchiveReads,
-    /// The running GETs of reads and promotions. Each has at least one connection, and a slow archive
-    /// would otherwise spend its time on handshakes. See `journal/design/archive-overload.md`.
+    /// The running GETs of clients, to all archive services. Each has a connection. The capacity is above
+    /// the limit of one service, so that a stalled service blocks no other.
     ArchiveRequests,
-    /// The same for other GETs and for DELETEs.
+    /// The same for the background requests for packs.
     BackgroundArchiveRequests,
     /// The bytes of responses that have not been written to their sockets.
     ResponseMemory,
@@ -96,7 +98,7 @@ pub enum Resource {
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -113,6 +115,7 @@ impl Resource {
         Self::SearchSteps,
         Self::UploadMemory,
         Self::PromotionMemory,
+        Self::RebuildMemory,
         Self::RepairMemory,
         Self::BackgroundArchiveReads,
         Self::ArchiveRequests,
@@ -142,6 +145,7 @@ impl Resource {
             Self::SearchSteps => "search_steps",
             Self::UploadMemory => "upload_memory",
             Self::PromotionMemory => "promotion_memory",
+            Self::RebuildMemory => "rebuild_memory",
             Self::RepairMemory => "repair_memory",
             Self::BackgroundArchiveReads => "background_archive_reads",
             Self::ArchiveRequests => "archive_requests",
@@ -270,10 +274,11 @@ impl Resource {
             Self::CallStreams => Limits { hard_limit: 24_576, ..Limits::new(16_384) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
-            Self::PromotionMemory => Limits::new(64 * MIB),
-            Self::RepairMemory | Self::BackgroundArchiveReads => Limits::new(16 * MIB),
-            Self::ArchiveRequests => Limits::new(128),
-            Self::BackgroundArchiveRequests => Limits::new(64),
+            Self::PromotionMemory | Self::RebuildMemory => Limits::new(64 * MIB),
+            Self::RepairMemory => Limits::new(16 * MIB),
+            Self::BackgroundArchiveReads => Limits::new(128 * MIB),
+            Self::ArchiveRequests => Limits::new(256),
+            Self::BackgroundArchiveRequests => Limits::new(128),
         }
     }
 }

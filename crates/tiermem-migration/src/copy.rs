@@ -18,7 +18,7 @@ use tiermem_proto::{
 };
 use tiermem_shard::PayloadRecord;
 use tiermem_storage::Payload;
-use tiermem_storage::pack::{ArchiveOperation, Confirmation, PackBuilder};
+use tiermem_storage::pack::{ArchiveOperation, Confirmation, PackBuilder, RequestClass};
 use tiermem_storage::scheduler::{CHUNK_BYTES, Priority};
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_transport::split_by_size;
@@ -278,7 +278,9 @@ impl<'a> Copier<'a> {
         }
         self.write_local_copies(&mut items, priority).await;
         let permits = (upload_permit, memory_permit);
-        let pack_sizes = self.upload_pack(&mut items, permits).await.into_iter().collect();
+        let pack_sizes = Vec::from_iter(
+            RequestClass::from(priority).run_requests(self.upload_pack(&mut items, permits)).await,
+        );
         for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
             for location in added {
                 let target = if location.pack().is_some() { Tier::Archive } else { Tier::Nvme };

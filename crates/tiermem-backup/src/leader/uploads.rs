@@ -4,7 +4,7 @@ use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{BackupObjectKind, Error, PackId, Result, ServiceId};
 use tiermem_shard::Outcome;
 use tiermem_shard::backup::BackupStep;
-use tiermem_storage::pack::{OpenRequests, PackBuilder};
+use tiermem_storage::pack::{OpenRequests, PackBuilder, RequestClass};
 use tokio::time::{Instant, timeout_at};
 
 use crate::host::ShardHost;
@@ -66,11 +66,14 @@ impl<'a> Uploader<'a> {
         let (packs, object) = (&self.host.store.packs, self.get_next_object(kind));
         self.object_counts[kind as usize] += 1;
         let _permit = timeout_at(self.deadline, packs.acquire_upload_permit()).await;
+        let is_overdue = Instant::now() >= self.deadline;
+        let class = if is_overdue { RequestClass::Promotion } else { RequestClass::Repair };
         let size = builder.payload_bytes();
         self.propose_if_running(BackupStep::BeginUpload { object, size }).await?;
         reach_failpoint(self.host.store.member.id, "Backup.before_put").await;
         let open_requests = OpenRequests::default();
-        let result = packs.upload_counted(object, builder, &open_requests).await;
+        let result =
+            class.run_requests(packs.upload_counted(object, builder, &open_requests)).await;
         if open_requests.is_empty() {
             self.host.propose_step(BackupStep::EndUpload(object)).await?;
         }

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -11,28 +10,19 @@ use object_store::{
     PutPayload, path::Path,
 };
 use parking_lot::Mutex;
-use tiermem_admission::{Admission, FlowId, Permit, Resource};
+use tiermem_admission::{Admission, Stage, begin_stage};
 use tiermem_proto::api::ArchiveTraffic;
 use tokio::time::{Instant, sleep};
 
+use super::attempt_error::{AttemptError, is_empty_object_error};
 use super::checksum_proof::MatchingChecksum;
 use super::health::{ArchiveHealth, ArchiveOperation};
 use super::latency::LatencyTracker;
-use super::overload::UploadLimiter;
-use super::retry::{
-    AttemptError, Overlap, PROGRESS_TIMEOUT, Progress, is_empty_object_error, run_attempts,
-};
-use super::striped::ServiceSelection;
+use super::limiter::{Limiter, RequestClass};
+use super::retry::{MIN_STALL_DELAY, PROGRESS_TIMEOUT, Progress, run_attempts};
+use super::upload_permits::UploadPermits;
 use crate::{Result, StorageError};
 
-const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// During this part of a PUT, the completion of another upload replaces a probe.
-const SHARED_PROGRESS_DURATION: Duration = Duration::from_secs(4);
-/// The timeout of the first PUT attempt is this plus the transfer time at the rate below. It
-/// doubles with each attempt.
-const BASE_PUT_TIMEOUT: Duration = Duration::from_secs(5);
-const MIN_PUT_BYTES_PER_SECOND: u64 = 512 << 10;
 const LIST_PAGE_LENGTH: usize = 1000;
 
 /// The result of a GET.
@@ -48,17 +38,19 @@ pub(super) struct ArchiveClient {
     pub store: Arc<dyn ObjectStore>,
     pub latency: Arc<Mutex<LatencyTracker>>,
     pub traffic: Arc<Mutex<ArchiveTraffic>>,
-    pub upload_limiter: Arc<UploadLimiter>,
+    pub upload_limiter: Arc<UploadPermits>,
     pub health: Arc<ArchiveHealth>,
     pub admission: Admission,
-    /// Records each completed upload of a pack.
-    completed_uploads: Progress,
+    pub limiter: Limiter,
+    /// It is locked during a HEAD of [`Self::probe_liveness`].
+    liveness_probe: tokio::sync::Mutex<()>,
 }
 
 impl ArchiveClient {
     pub fn new(store: Arc<dyn ObjectStore>, admission: Admission) -> Self {
-        let (latency, traffic, upload_limiter, health, completed_uploads) = Default::default();
-        Self { store, latency, traffic, upload_limiter, health, admission, completed_uploads }
+        let (latency, traffic, upload_limiter, health, limiter, liveness_probe) =
+            Default::default();
+        Self { store, latency, traffic, upload_limiter, health, admission, limiter, liveness_probe }
     }
 
     /// A client for the one service behind `store`. It shares the counters of the node with this one.
@@ -70,57 +62,35 @@ impl ArchiveClient {
             upload_limiter: self.upload_limiter.clone(),
             health: self.health.clone(),
             admission: self.admission.clone(),
-            completed_uploads: Progress::default(),
+            limiter: Limiter::default(),
+            liveness_probe: Default::default(),
         }
     }
 
-    /// Waits until a request may start. Its own timeouts begin afterwards.
-    async fn admit_request(&self, is_urgent: bool) -> Result<Permit> {
-        let resource =
-            if is_urgent { Resource::ArchiveRequests } else { Resource::BackgroundArchiveRequests };
-        let permit = self.admission.admit_step(resource, FlowId::NODE, 1);
-        tokio::time::timeout(PROGRESS_TIMEOUT, permit).await.map_err(|_| {
-            StorageError::Unavailable(format!(
-                "the archive tier is unavailable: a request has waited {PROGRESS_TIMEOUT:?} for \
-                 earlier ones to end"
-            ))
-        })
-    }
-
-    pub fn overlap_on_stall(&self) -> Overlap<'static> {
-        let stall_delay = MIN_STALL_DELAY.max(2 * self.latency.lock().get_hedge_delay());
-        Overlap { stall_delay: Some(stall_delay), hedge: None }
-    }
-
-    /// Downloads `range` of `path` from the service that `selection` names.
-    pub async fn get_from_services(
+    /// Downloads `range` of `path`, and reports to `progress`.
+    pub async fn get_range(
         &self,
         path: &Path,
         range: GetRange,
-        is_urgent: bool,
-        selection: ServiceSelection,
+        class: RequestClass,
+        progress: &Progress,
     ) -> Result<FetchedRange> {
-        let _permit = self.admit_request(is_urgent).await?;
-        let try_acquire_hedge = || self.latency.lock().try_acquire_hedge();
-        let mut overlap = self.overlap_on_stall();
-        if is_urgent {
-            self.traffic.lock().urgent_get_requests += 1;
-            overlap.hedge = Some((self.latency.lock().get_hedge_delay(), &try_acquire_hedge));
+        self.traffic.lock().urgent_get_requests += u64::from(class.is_urgent());
+        let bytes = match &range {
+            GetRange::Bounded(range) => range.end - range.start,
+            GetRange::Suffix(length) => *length,
+            GetRange::Offset(_) => super::GET_LIMITS.max_range_bytes,
+        };
+        let options = self.create_read_options(self.upload_limiter.apply_urgency(class), bytes);
+        let description = || format!("GET {path}");
+        let fetched = run_attempts(&description, options, progress, |attempt_index| {
+            self.traffic.lock().hedge_requests += u64::from(attempt_index > 0);
+            self.attempt_overlapping_get(path, range.clone(), progress)
+        });
+        let fetched = self.health.record(ArchiveOperation::Read, fetched.await)?;
+        if let Some((start_time, time)) = progress.get_start_time().zip(progress.get_first_time()) {
+            self.latency.lock().record_sample(Instant::now(), time - start_time);
         }
-        let progress = Progress::default();
-        let start_time = Instant::now();
-        let fetched =
-            run_attempts(&|| format!("GET {path}"), overlap, &progress, |attempt_index| {
-                self.traffic.lock().hedge_requests += u64::from(attempt_index > 0);
-                self.attempt_overlapping_get(path, range.clone(), selection, &progress)
-            })
-            .await;
-        let fetched = self.health.record(ArchiveOperation::Read, fetched)?;
-        if let Some(first_byte_time) = progress.get_first_time() {
-            self.latency.lock().record_sample(Instant::now(), first_byte_time - start_time);
-        }
-        // It includes the attempts that the archive has refused.
-        self.upload_limiter.record_read(start_time.elapsed(), fetched.data.len() as u64);
         Ok(fetched)
     }
 
@@ -133,7 +103,7 @@ impl ArchiveClient {
         }
         if let Ok(response) = self.send_probe(path).await {
             self.latency.lock().record_sample(Instant::now(), start_time.elapsed());
-            self.upload_limiter.record_read(start_time.elapsed(), 0);
+            self.limiter.record_probe(start_time);
             // Reading the body keeps the connection reusable.
             let _ = tokio::time::timeout(PROGRESS_TIMEOUT, response.bytes()).await;
         }
@@ -160,11 +130,10 @@ impl ArchiveClient {
         &self,
         path: &Path,
         range: GetRange,
-        selection: ServiceSelection,
         progress: &Progress,
     ) -> Result<FetchedRange, AttemptError> {
         let start_time = Instant::now();
-        let response = self.send_get(path, range.clone(), selection).await?;
+        let response = self.send_get(path, range.clone()).await?;
         let is_recent = |time: Instant| time > start_time && time.elapsed() < MIN_STALL_DELAY / 2;
         if progress.get_last_time().is_some_and(is_recent) {
             drop(response);
@@ -179,22 +148,14 @@ impl ArchiveClient {
         range: GetRange,
         progress: &Progress,
     ) -> Result<FetchedRange, AttemptError> {
-        let response = self.send_get(path, range.clone(), ServiceSelection::Preferred).await?;
+        let response = self.send_get(path, range.clone()).await?;
         self.receive_body(path, range, response, progress).await
     }
 
-    async fn send_get(
-        &self,
-        path: &Path,
-        range: GetRange,
-        selection: ServiceSelection,
-    ) -> Result<GetResult, AttemptError> {
+    async fn send_get(&self, path: &Path, range: GetRange) -> Result<GetResult, AttemptError> {
         self.traffic.lock().get_requests += 1;
         let is_suffix = matches!(range, GetRange::Suffix(_));
-        let mut options = GetOptions { range: Some(range), ..GetOptions::default() };
-        if selection != ServiceSelection::Preferred {
-            options.extensions.insert(selection);
-        }
+        let options = GetOptions { range: Some(range), ..GetOptions::default() };
         let result = self.store.get_opts(path, options).await;
         if is_suffix
             && result.as_ref().is_err_and(is_empty_object_error)
@@ -248,28 +209,16 @@ impl ArchiveClient {
         options: &PutOptions,
         footer: &[u8],
     ) -> Result<bool> {
-        let transfer_time = body.content_length() as u64 / MIN_PUT_BYTES_PER_SECOND;
-        let first_timeout = BASE_PUT_TIMEOUT + Duration::from_secs(transfer_time);
-        let (body, progress) = (&body, &Progress::default());
-        let start_attempt = |attempt_index: u32| async move {
-            let timeout = first_timeout * (1 << attempt_index);
-            let result = tokio::select! {
-                biased;
-                result = self.attempt_create(path, body.clone(), options, footer, progress) => result,
-                () = sleep(timeout) => {
-                    Err(AttemptError::Transient(format!("no response for {timeout:?}")))
-                }
-            };
-            if matches!(result, Err(AttemptError::Transient(_))) {
-                self.upload_limiter.record_overload();
-            }
-            result
-        };
-        let description = || format!("PUT {path}");
+        let class = self.upload_limiter.apply_urgency(RequestClass::Promotion.apply_scope());
+        let (progress, mut options) = (&Progress::default(), options.clone());
+        options.extensions.insert(progress.clone());
+        let (description, bytes) = (|| format!("PUT {path}"), body.content_length() as u64);
+        let start_attempt = |_| self.attempt_create(path, body.clone(), &options, footer, progress);
+        let request_options = self.create_upload_options(class, bytes);
         let result = tokio::select! {
             biased;
-            result = run_attempts(&description, Overlap::default(), progress, start_attempt) => result,
-            never = self.probe_liveness(path, progress) => match never {},
+            result = run_attempts(&description, request_options, progress, start_attempt) => result,
+            never = self.probe_liveness(path, progress), if class < RequestClass::Upload => match never {},
         };
         let result = self.health.record(ArchiveOperation::Write, result);
         // An automatic upload has no client that would see the error.
@@ -284,7 +233,7 @@ impl ArchiveClient {
         footer: &[u8],
         progress: &Progress,
     ) -> Result<bool, AttemptError> {
-        let size = body.content_length() as u64;
+        let (size, _timer) = (body.content_length() as u64, begin_stage(Stage::ArchiveWrite));
         let reply = self.send_put(path, body, options).await?;
         if reply.is_none() {
             match self.attempt_get(path, GetRange::Suffix(footer.len() as u64), progress).await {
@@ -301,44 +250,36 @@ impl ArchiveClient {
             }
         }
         self.traffic.lock().uploaded_bytes += size;
-        self.completed_uploads.record();
         Ok(reply.is_some_and(|reply| reply.extensions.get::<MatchingChecksum>().is_some()))
     }
 
-    /// A PUT reports no progress, so HEAD requests tell a slow transfer from an unreachable archive.
+    /// A PUT shows no progress after its body. If it is urgent and the service answers nothing else, one
+    /// HEAD for all such PUTs tells a slow service from an unreachable one.
     async fn probe_liveness(&self, path: &Path, progress: &Progress) -> std::convert::Infallible {
         // MinIO answers no request for a key during its conditional PUT.
         let path = &Path::from(format!("{path}.probe"));
-        let put_start_time = Instant::now();
         loop {
-            sleep(PROBE_INTERVAL).await;
-            let completion_time = self.completed_uploads.get_last_time();
-            if put_start_time.elapsed() < SHARED_PROGRESS_DURATION
-                && completion_time.is_some_and(|time| time.elapsed() < 2 * PROBE_INTERVAL)
+            sleep(MIN_STALL_DELAY).await;
+            let Some(start_time) = progress.get_start_time() else { continue };
+            let activity_time = progress.get_last_time().max(self.limiter.get_answer_time());
+            if start_time.max(activity_time.unwrap_or(start_time)).elapsed() >= MIN_STALL_DELAY
+                && let Ok(_guard) = self.liveness_probe.try_lock()
             {
-                progress.record();
-                continue;
-            }
-            let probe = |_| async { Ok(self.send_head(path).await?) };
-            let (overlap, probe_progress) = (self.overlap_on_stall(), Progress::default());
-            let start_time = Instant::now();
-            let result = run_attempts(&String::new, overlap, &probe_progress, probe).await;
-            if matches!(result, Ok(_) | Err(StorageError::NotFound(_))) {
-                progress.record();
-                self.upload_limiter.record_read(start_time.elapsed(), 0);
+                let probe = |_| async { Ok(self.send_head(path).await?) };
+                let (options, progress) = (self.overlap_on_stall(), Progress::default());
+                let _ = run_attempts(&|| format!("HEAD {path}"), options, &progress, probe).await;
             }
         }
     }
 
     pub async fn delete(&self, path: &Path) -> Result<()> {
-        let _permit = self.admit_request(false).await?;
         let start_attempt = |_| async {
             self.traffic.lock().delete_requests += 1;
             Ok(self.count_version_requests(self.store.delete(path)).await?)
         };
-        let (overlap, progress) = (self.overlap_on_stall(), Progress::default());
+        let (options, progress) = (self.create_deletion_options(), Progress::default());
         let result =
-            run_attempts(&|| format!("DELETE {path}"), overlap, &progress, start_attempt).await;
+            run_attempts(&|| format!("DELETE {path}"), options, &progress, start_attempt).await;
         match self.health.record(ArchiveOperation::Delete, result) {
             Err(StorageError::NotFound(_)) => Ok(()),
             result => result,

@@ -11,8 +11,9 @@ use object_store::{path::Path, prefix::PrefixStore};
 use reqwest::Url;
 use tiermem_security::Resolver;
 
-use super::pacing::PacingConnector;
+use super::limiter::Lane;
 use super::settings::{Settings, VIRTUAL_HOSTED_STYLE};
+use super::upload_body::UploadConnector;
 use super::versions::{BucketAccess, VersionConnector};
 use crate::{Result, StorageError};
 
@@ -252,9 +253,9 @@ fn create_connector(
     configure: impl Fn() -> Result<reqwest::ClientBuilder>,
     resolver: ArchiveResolver,
     target: &str,
-) -> Result<PacingConnector<FixedConnector>> {
+) -> Result<UploadConnector<FixedConnector>> {
     let create_client = || build_client(configure()?.dns_resolver(resolver.clone()), target);
-    Ok(PacingConnector {
+    Ok(UploadConnector {
         connector: FixedConnector(create_client()?),
         upload_client: create_client()?,
     })
@@ -262,9 +263,12 @@ fn create_connector(
 
 fn build_client(builder: reqwest::ClientBuilder, target: &str) -> Result<reqwest::Client> {
     // After a 303, a PUT or DELETE would be repeated as a GET, whose success would count as its own.
-    builder.redirect(reqwest::redirect::Policy::none()).http1_only().build().map_err(|error| {
-        StorageError::Fatal(format!("cannot create an HTTP client for {target:?}: {error}"))
-    })
+    let builder = builder.redirect(reqwest::redirect::Policy::none()).http1_only();
+    builder.pool_max_idle_per_host(Lane::ClientRead.get_max_connections()).build().map_err(
+        |error| {
+            StorageError::Fatal(format!("cannot create an HTTP client for {target:?}: {error}"))
+        },
+    )
 }
 
 fn is_loopback(url: &Url) -> bool {

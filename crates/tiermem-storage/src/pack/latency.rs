@@ -1,4 +1,4 @@
-//! Estimates of the time to the first byte of a GET, and the hedging budget.
+//! Estimates of the time to the first byte of a GET.
 //!
 //! Hedging follows the latest samples. Placement gets the median of the p99s of many windows, so a
 //! spike changes it only by lasting for half of them. Failed requests are not samples.
@@ -25,9 +25,6 @@ const MAX_STEADY_DEVIATION: f64 = 1.5;
 const HEDGE_BATCH_SAMPLES: usize = 64;
 const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
-/// Each GET earns one credit, so hedges add at most a tenth to the requests.
-const CREDITS_PER_HEDGE: u32 = 10;
-const MAX_CREDITS: u32 = 10 * CREDITS_PER_HEDGE;
 
 pub(super) struct LatencyTracker {
     /// The time of the latest sample or probe.
@@ -41,7 +38,6 @@ pub(super) struct LatencyTracker {
     probe_interval: Duration,
     hedge_samples: Vec<Duration>,
     hedge_delay: Duration,
-    hedge_credits: u32,
 }
 
 impl Default for LatencyTracker {
@@ -55,7 +51,6 @@ impl Default for LatencyTracker {
             probe_interval: PROBE_INTERVAL,
             hedge_samples: Vec::new(),
             hedge_delay: INITIAL_HEDGE_DELAY,
-            hedge_credits: MAX_CREDITS,
         }
     }
 }
@@ -85,7 +80,6 @@ impl LatencyTracker {
             latency.max(median) <= latency.min(median).mul_f64(MAX_STEADY_DEVIATION)
         });
         self.probe_interval = if is_steady { STEADY_PROBE_INTERVAL } else { PROBE_INTERVAL };
-        self.hedge_credits = (self.hedge_credits + 1).min(MAX_CREDITS);
         self.hedge_samples.push(latency);
         if self.hedge_samples.len() == HEDGE_BATCH_SAMPLES {
             // A hedge itself takes about the median, so it rarely wins if it starts earlier than
@@ -124,12 +118,6 @@ impl LatencyTracker {
 
     pub fn get_hedge_delay(&self) -> Duration {
         self.hedge_delay
-    }
-
-    /// Takes one hedge from the budget, if it has one.
-    pub fn try_acquire_hedge(&mut self) -> bool {
-        let remaining = self.hedge_credits.checked_sub(CREDITS_PER_HEDGE);
-        remaining.inspect(|remaining| self.hedge_credits = *remaining).is_some()
     }
 }
 
@@ -194,16 +182,5 @@ mod tests {
             }
             assert_eq!(probe_count, expected_count, "duration_s={duration_s}");
         }
-    }
-
-    #[test]
-    fn hedges_are_a_tenth_of_the_requests() {
-        let mut tracker = LatencyTracker::default();
-        while tracker.try_acquire_hedge() {}
-        let hedges = (0..1000).filter(|_| {
-            tracker.record_sample(Instant::now(), Duration::from_millis(100));
-            tracker.try_acquire_hedge()
-        });
-        assert_eq!(hedges.count(), 100);
     }
 }

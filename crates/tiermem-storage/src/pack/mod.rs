@@ -4,9 +4,11 @@
 //! - An upload succeeds only after the archive has returned the whole pack. For a pack that is not
 //!   the only copy of a payload, a proof that the archive has verified its checksum suffices.
 //! - Every returned payload has passed its checksum.
-//! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`.
+//! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`. Only an upload
+//!   for which nobody waits has a longer timeout.
 
 mod abort_markers;
+mod attempt_error;
 mod backups;
 mod checksum_proof;
 mod claims;
@@ -21,8 +23,7 @@ mod health;
 mod identity;
 mod join_markers;
 mod latency;
-mod overload;
-mod pacing;
+mod limiter;
 mod precondition_probe;
 mod prefix_listing;
 mod reply_check;
@@ -40,6 +41,8 @@ mod striped;
 #[cfg(test)]
 mod tests;
 mod tombstone;
+mod upload_body;
+mod upload_permits;
 mod verification;
 mod versions;
 
@@ -73,13 +76,14 @@ use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
 pub use self::health::{ArchiveHealth, ArchiveOperation};
 pub use self::identity::ExpectedArchive;
 pub use self::latency::PROBE_INTERVAL;
-pub use self::overload::UploadPermit;
-use self::pacing::UploadPacing;
+pub use self::limiter::RequestClass;
+use self::retry::Progress;
 pub use self::sequence::{SequenceAdvance, SequenceMarkers, SequenceWriter};
 pub use self::services::ArchiveServices;
 use self::services::{MAX_SUSPECT_LISTING_AGE, Service};
-use self::striped::ServiceSelection;
 pub use self::tombstone::OpenRequests;
+use self::upload_body::UploadPacing;
+pub use self::upload_permits::UploadPermit;
 pub use self::verification::SentPack;
 pub use self::versions::run_sweep_deletions;
 use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
@@ -102,8 +106,8 @@ const MIN_BACKGROUND_GET_BYTES: u64 = 128 << 10;
 /// The first GET of `read_directory`. It holds the directory of about 8,000 payloads.
 const DIRECTORY_PREFETCH_BYTES: u64 = 256 << 10;
 
-fn is_urgent(priority: Priority) -> bool {
-    matches!(priority, Priority::Foreground | Priority::Promotion)
+fn select_class(priority: Priority) -> RequestClass {
+    RequestClass::from(priority).apply_scope()
 }
 
 /// The packs of one cluster.
@@ -173,15 +177,9 @@ impl PackStore {
         self
     }
 
-    /// Waits until an upload that no client needs may start. It waits only while the archive is
-    /// overloaded. Hold the result until the upload has ended.
-    pub async fn acquire_upload_permit(&self) -> UploadPermit<'_> {
-        self.client.upload_limiter.acquire_permit().await
-    }
-
-    /// While `is_urgent`, an overload of the archive leaves several concurrent upload permits.
-    pub fn set_upload_urgency(&self, is_urgent: bool) {
-        self.client.upload_limiter.set_urgency(is_urgent);
+    /// Whether a client's read of `pack` would probably be answered without a delay.
+    pub fn accepts_hedge(&self, pack: PackId) -> bool {
+        self.get_read_service(pack).client.limiter.accepts_hedge()
     }
 
     /// Uploads a pack and returns its size. After an error the pack may exist, now or later.
@@ -329,7 +327,7 @@ impl PackStore {
         let payload_bytes: u64 = sizes.sum();
         let extract_payloads = |fetched: FetchedRange| -> Result<Vec<_>> {
             let min_shared_bytes =
-                fetched.data.len() as u64 / if is_urgent(priority) { 2 } else { 1 };
+                fetched.data.len() as u64 / if select_class(priority).is_urgent() { 2 } else { 1 };
             let extract = |index| {
                 let data = self.extract_payload(pack, &fetched, extents[index])?;
                 Ok((
@@ -378,8 +376,8 @@ impl PackStore {
         priority: Priority,
         may_reuse: bool,
     ) -> Result<FetchedRange> {
-        let is_urgent = is_urgent(priority);
-        let _permit = if is_urgent {
+        let class = select_class(priority);
+        let _permit = if class.is_urgent() {
             None
         } else {
             let weight = (range.end - range.start)
@@ -389,15 +387,14 @@ impl PackStore {
         };
         let (client, cluster_id) = (service.client.clone(), self.cluster_id);
         let get_range = GetRange::Bounded(range.clone());
-        let fetch = async move {
-            let path = format_pack_path(cluster_id, pack);
-            client.get_from_services(&path, get_range, is_urgent, ServiceSelection::Preferred).await
+        let fetch = move |progress| async move {
+            client.get_range(&format_pack_path(cluster_id, pack), get_range, class, &progress).await
         };
         // A background read may be a check of the stored bytes.
-        if !is_urgent {
-            return Box::pin(fetch).await;
+        if !class.is_urgent() {
+            return Box::pin(fetch(Progress::default())).await;
         }
-        service.single_flight.join_or_start(pack, range, may_reuse, false, fetch).await
+        service.single_flight.join_or_start(pack, range, may_reuse, class, fetch).await
     }
 
     fn extract_payload(
@@ -430,18 +427,19 @@ impl PackStore {
         service: &Service,
         pack: PackId,
     ) -> Result<Vec<DirectoryEntry>> {
-        let (path, selection) =
-            (format_pack_path(self.cluster_id, pack), ServiceSelection::Preferred);
-        let get_range = |range| service.client.get_from_services(&path, range, false, selection);
+        let (path, class) = (&format_pack_path(self.cluster_id, pack), RequestClass::Repair);
+        let get_range = |range| async move {
+            service.client.get_range(path, range, class.apply_scope(), &Progress::default()).await
+        };
         let mut suffix = get_range(GetRange::Suffix(DIRECTORY_PREFETCH_BYTES)).await?;
-        let footer = Footer::decode(&path, &suffix.data)?;
+        let footer = Footer::decode(path, &suffix.data)?;
         if footer.directory_offset < suffix.offset {
             suffix = get_range(GetRange::Offset(footer.directory_offset)).await?;
         }
         let start = footer.directory_offset.saturating_sub(suffix.offset) as usize;
         let end = suffix.data.len().saturating_sub(FOOTER_BYTES);
         // An offset outside the object selects no bytes, which fail the checksum.
-        footer.decode_directory(&path, pack, suffix.data.get(start..end).unwrap_or_default())
+        footer.decode_directory(path, pack, suffix.data.get(start..end).unwrap_or_default())
     }
 
     /// Lists the packs that `shard` wrote, with their sizes, in the order of their IDs. Tombstones

@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use tiermem_proto::PackId;
 
 use super::client::FetchedRange;
+use super::limiter::RequestClass;
+use super::retry::Progress;
 use crate::Result;
 
 type Fetch = BoxFuture<'static, Result<FetchedRange>>;
@@ -23,7 +25,8 @@ type FlightKey = (PackId, u64);
 
 struct Flight {
     range: Range<u64>,
-    accepts_any_service: bool,
+    class: RequestClass,
+    progress: Progress,
     fetch: WeakShared<Fetch>,
     /// Set when the GET has succeeded.
     buffer: Weak<SharedBuffer>,
@@ -76,14 +79,14 @@ pub(super) struct SingleFlight(Arc<Mutex<FlightTable>>);
 
 impl SingleFlight {
     /// Returns a GET that covers `range`, or else registers `fetch`. A completed GET is joined only if
-    /// `may_reuse`, and one that may return a duplicate of the pack only if `accepts_any_service`.
-    pub fn join_or_start(
+    /// `may_reuse`, and one that waits for the limiter only if it is at least as urgent as `class`.
+    pub fn join_or_start<F: Future<Output = Result<FetchedRange>> + Send + 'static>(
         &self,
         pack: PackId,
         range: Range<u64>,
         may_reuse: bool,
-        accepts_any_service: bool,
-        fetch: impl Future<Output = Result<FetchedRange>> + Send + 'static,
+        class: RequestClass,
+        fetch: impl FnOnce(Progress) -> F,
     ) -> Shared<Fetch> {
         let mut table = self.0.lock();
         let running = table
@@ -91,7 +94,7 @@ impl SingleFlight {
             .range((pack, 0)..=(pack, u64::MAX))
             .map(|(_, flight)| flight)
             .filter(|flight| flight.range.start <= range.start && range.end <= flight.range.end)
-            .filter(|flight| accepts_any_service || !flight.accepts_any_service)
+            .filter(|flight| flight.class <= class || flight.progress.get_start_time().is_some())
             .find_map(|flight| match may_reuse.then(|| flight.buffer.upgrade()).flatten() {
                 Some(buffer) => {
                     let data = Bytes::from_owner(BufferOwner(buffer));
@@ -107,12 +110,12 @@ impl SingleFlight {
         let key = (pack, table.next_sequence);
         table.next_sequence += 1;
         let guard = FlightGuard { table: self.0.clone(), key };
+        let progress = Progress::default();
+        let fetch = fetch(progress.clone());
         let guarded_fetch = async move { Ok(guard.share_buffer(fetch.await?)) };
         let shared = guarded_fetch.boxed().shared();
         let fetch = shared.downgrade().expect("the future has not been polled");
-        table
-            .flights
-            .insert(key, Flight { range, accepts_any_service, fetch, buffer: Weak::new() });
+        table.flights.insert(key, Flight { range, class, progress, fetch, buffer: Weak::new() });
         shared
     }
 }

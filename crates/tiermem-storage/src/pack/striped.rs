@@ -35,13 +35,6 @@ pub(super) struct AllServices;
 #[derive(Clone)]
 pub(super) struct ServiceIndex(pub usize);
 
-/// An extension of `GetOptions` that selects the reply.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ServiceSelection {
-    /// That of the most preferred service with the object.
-    Preferred,
-}
-
 /// Sorts `services` by their preference for `path`. The packs without a service ID are placed this way.
 pub(super) fn rank_services<T>(services: &mut [T], path: &Path, get_index: impl Fn(&T) -> usize) {
     services.sort_by_cached_key(|service| {

@@ -72,35 +72,32 @@ impl Fixture {
 #[tokio::test(start_paused = true)]
 async fn slow_archive_gets_a_bounded_number_of_requests() {
     let fixture = Fixture::upload(&[100]).await;
-    let (client, path) = (&fixture.packs.client, format_pack_path(CLUSTER_ID, PACK));
-    let start_gets = |is_urgent| {
-        try_join_all(
-            (0..1000)
-                .map(|_| {
-                    client.get_from_services(
-                        &path,
-                        GetRange::Bounded(0..1),
-                        is_urgent,
-                        ServiceSelection::Preferred,
-                    )
-                })
-                .collect::<Vec<_>>(),
-        )
+    let (client, path) = (&fixture.packs.client, &format_pack_path(CLUSTER_ID, PACK));
+    let start_gets = |class| {
+        let get = move |_| async move {
+            client.get_range(path, GetRange::Bounded(0..1), class, &Progress::default()).await
+        };
+        try_join_all(Vec::from_iter((0..1000).map(get)))
     };
     let count_gets = async {
         sleep(LATENCY / 2).await;
         client.traffic.lock().get_requests
     };
-    let (urgent, background, running_count) =
-        tokio::join!(start_gets(true), start_gets(false), count_gets);
+    let (urgent, background, running_count) = tokio::join!(
+        start_gets(RequestClass::ClientRead),
+        start_gets(RequestClass::Scrub),
+        count_gets
+    );
     assert_eq!((urgent.unwrap().len(), background.unwrap().len()), (1000, 1000));
-    let resources = [Resource::ArchiveRequests, Resource::BackgroundArchiveRequests];
-    let capacities = resources.map(|resource| client.admission.get_status(resource).capacity);
-    assert_eq!(running_count, capacities.iter().sum::<u64>());
+    // The background requests fill the initial window.
+    assert!((128 + 1..=128 + 16).contains(&running_count), "running_count={running_count}");
 
     fixture.set_get_latency(HANG);
     let start_time = Instant::now();
-    assert!(matches!(start_gets(true).await, Err(StorageError::Unavailable(_))));
+    assert!(matches!(
+        start_gets(RequestClass::ClientRead).await,
+        Err(StorageError::Unavailable(_))
+    ));
     assert_eq!(start_time.elapsed(), retry::PROGRESS_TIMEOUT);
 }
 

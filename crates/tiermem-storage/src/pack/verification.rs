@@ -29,7 +29,7 @@ impl PackStore {
     /// Downloads the `length` bytes of `pack` with one GET, and verifies its directory and payloads.
     /// `Corrupt` is no proof of damage: the transfer may have failed, or `length` may be wrong.
     pub async fn verify_in_one_request(&self, pack: PackId, length: u64) -> Result<()> {
-        self.fetch_verified_pack(pack, length).await.map(drop)
+        self.fetch_verified_pack(pack, length, Priority::Scrub).await.map(drop)
     }
 
     /// Confirms that the archive of this cluster has a new pack intact, and returns its size. The pack
@@ -90,7 +90,7 @@ impl PackStore {
     }
 
     async fn compare_pack(&self, sent: &SentPack) -> Result<()> {
-        let cause = match self.fetch_verified_pack(sent.pack, sent.size).await {
+        let cause = match self.fetch_verified_pack(sent.pack, sent.size, Priority::Repair).await {
             Ok(data) if data.ends_with(&sent.footer) => return Ok(()),
             Ok(_) => "it has another footer".to_owned(),
             Err(error) => error.to_string(),
@@ -106,9 +106,14 @@ impl PackStore {
         self.record_blocked_request(ArchiveOperation::Write, StorageError::Unavailable(message))
     }
 
-    async fn fetch_verified_pack(&self, pack: PackId, length: u64) -> Result<Bytes> {
+    async fn fetch_verified_pack(
+        &self,
+        pack: PackId,
+        length: u64,
+        priority: Priority,
+    ) -> Result<Bytes> {
         let path = format_pack_path(self.cluster_id, pack);
-        let fetched = self.fetch_range(pack, 0..length.max(1), Priority::Scrub).await?;
+        let fetched = self.fetch_range(pack, 0..length.max(1), priority).await?;
         let footer = Footer::decode(&path, &fetched.data)?;
         let directory = footer.directory_offset as usize..fetched.data.len() - FOOTER_BYTES;
         let directory = fetched.data.get(directory).unwrap_or_default();

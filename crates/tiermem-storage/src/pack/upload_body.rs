@@ -1,7 +1,7 @@
-//! Sends the body of an upload at the rate of the I/O scheduler.
+//! Streams the body of a pack, and reports its progress, which `object_store` does not.
 //!
-//! `object_store` writes a body as fast as the socket accepts it. A pack would then occupy a worker
-//! thread, the network and the archive's disk in one burst. See `journal/design/wave.md`.
+//! The body also follows the I/O scheduler, which protects the clients of the node, not the archive: a pack
+//! would otherwise occupy a worker thread and the network in one burst. See `journal/design/wave.md`.
 
 use std::fmt;
 use std::sync::Arc;
@@ -15,49 +15,52 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
     HttpResponse, HttpService,
 };
+use tokio::time::Instant;
 
+use super::retry::Progress;
 use crate::scheduler::{Budget, CHUNK_BYTES, Scheduler};
 
 /// The request extension that selects pacing.
 #[derive(Clone)]
 pub(super) struct UploadPacing(pub Arc<Scheduler>);
 
-/// Sends paced requests through `upload_client`, and all others through a client of `connector`.
+/// Sends the requests with a [`Progress`] extension through `upload_client`, and all others through a client of `connector`.
 #[derive(Debug)]
-pub(super) struct PacingConnector<C> {
+pub(super) struct UploadConnector<C> {
     pub connector: C,
     pub upload_client: reqwest::Client,
 }
 
-impl<C: HttpConnector> HttpConnector for PacingConnector<C> {
+impl<C: HttpConnector> HttpConnector for UploadConnector<C> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let (client, upload_client) =
             (self.connector.connect(options)?, self.upload_client.clone());
-        Ok(HttpClient::new(PacingService { client, upload_client }))
+        Ok(HttpClient::new(UploadService { client, upload_client }))
     }
 }
 
-struct PacingService {
+struct UploadService {
     client: HttpClient,
     upload_client: reqwest::Client,
 }
 
-impl fmt::Debug for PacingService {
+impl fmt::Debug for UploadService {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.client.fmt(formatter)
     }
 }
 
 #[async_trait]
-impl HttpService for PacingService {
+impl HttpService for UploadService {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Some(UploadPacing(scheduler)) = request.extensions_mut().remove() else {
+        let Some(progress) = request.extensions_mut().remove::<Progress>() else {
             return self.client.execute(request).await;
         };
+        let scheduler = request.extensions_mut().remove().map(|UploadPacing(scheduler)| scheduler);
         let (head, body) = request.into_parts();
         let send_request = async {
             let request = self.upload_client.request(head.method, head.uri.to_string());
-            let body = reqwest::Body::wrap_stream(pace_body(body, scheduler));
+            let body = reqwest::Body::wrap_stream(stream_body(body, scheduler, progress));
             let response = request.headers(head.headers).body(body).send().await?;
             let (status, headers) = (response.status(), response.headers().clone());
             let mut converted = HttpResponse::new(response.bytes().await?.into());
@@ -74,9 +77,10 @@ impl HttpService for PacingService {
 }
 
 /// Waits for the scheduler once for each chunk, however many frames the chunk has.
-fn pace_body(
+fn stream_body(
     body: HttpRequestBody,
-    scheduler: Arc<Scheduler>,
+    scheduler: Option<Arc<Scheduler>>,
+    progress: Progress,
 ) -> impl Stream<Item = Result<Bytes, HttpError>> {
     let (mut unadmitted_bytes, mut admitted_bytes) = (body.content_length() as u64, 0);
     let split_frame = |mut frame: Bytes| {
@@ -91,11 +95,14 @@ fn pace_body(
             if frame_bytes > admitted_bytes { unadmitted_bytes.min(CHUNK_BYTES) } else { 0 };
         unadmitted_bytes -= required_bytes;
         admitted_bytes = admitted_bytes + required_bytes - frame_bytes;
-        let scheduler = scheduler.clone();
+        let (scheduler, progress) = (scheduler.clone(), progress.clone());
         async move {
-            if required_bytes > 0 {
+            if let Some(scheduler) = scheduler.filter(|_| required_bytes > 0) {
+                let start_time = Instant::now();
                 scheduler.acquire_budget(Budget::Upload, required_bytes).await;
+                progress.record_local_wait(start_time.elapsed());
             }
+            progress.record();
             Ok(frame)
         }
     })
@@ -108,7 +115,6 @@ mod tests {
     use bytesize::ByteSize;
     use object_store::PutPayload;
     use tiermem_config::{SchedulerConfig, SchedulerMode};
-    use tokio::time::Instant;
 
     use super::*;
     use crate::scheduler::LatencyClass;
@@ -126,9 +132,12 @@ mod tests {
                 scheduler.record_latency(LatencyClass::Read, Duration::from_millis(1));
             }
             let start_time = Instant::now();
-            let body = pace_body(payload.clone().into(), scheduler.clone());
+            let progress = Progress::default();
+            let body =
+                stream_body(payload.clone().into(), Some(scheduler.clone()), progress.clone());
             let sent: Vec<Bytes> = body.try_collect().await.unwrap();
             assert_eq!(sent.concat(), Bytes::from(payload.clone()));
+            assert_eq!(progress.get_last_time(), Some(Instant::now()));
             let elapsed_ms = start_time.elapsed().as_millis();
             assert!(expected_ms.contains(&elapsed_ms), "has_load={has_load}: {elapsed_ms} ms");
         }
