@@ -265,7 +265,7 @@ impl BackupService {
     pub async fn poll_first_backups(&self) -> Result<u32> {
         // A service that ignores preconditions takes no backup, so the restore waits for none.
         if check_backups_enabled(&self.store.member).is_err()
-            || self.store.packs.require_preconditions().await.is_err()
+            || self.store.packs.ignores_preconditions().await
         {
             return Ok(0);
         }

@@ -33,6 +33,8 @@ pub struct Bucket {
     pub put_delay: std::time::Duration,
     /// The path of the endpoint, which precedes the name of the bucket.
     pub endpoint_path: &'static str,
+    /// The statuses of the next probes of preconditions. Later ones get 412.
+    pub probe_statuses: std::collections::VecDeque<u16>,
     key: String,
     /// The ID of the current version, if the reply to its PUT has named it in a versioned bucket.
     named_version_id: Option<usize>,
@@ -176,7 +178,9 @@ pub async fn start_bucket() -> (String, Arc<Mutex<Bucket>>) {
         async move {
             let body = body.collect().await.unwrap().to_bytes();
             if head.uri.path().ends_with("/precondition-probe") {
-                return Ok(Response::builder().status(412).body(Body::empty()).unwrap());
+                let status = bucket.lock().probe_statuses.pop_front().unwrap_or(412);
+                let response = Response::builder().status(status).header("etag", "\"0\"");
+                return Ok(response.body(Body::empty()).unwrap());
             }
             if head.method == "PUT" && !head.uri.path().ends_with("/checksum-probe") {
                 bucket.lock().upload = (head.uri.path().into(), body.clone());

@@ -139,6 +139,34 @@ async fn refused_upload_needs_no_tombstone_and_names_its_cause() {
     futures::future::join_all(cases.map(check_case)).await;
 }
 
+/// ARCHIVE-47
+#[tokio::test]
+async fn only_a_conflict_of_the_probe_permits_uploads() {
+    let cases = [
+        (vec![200, 429, 429, 412], None),
+        (vec![200, 429, 429, 200], Some("in spite of `If-None-Match: *`")),
+        ([vec![200], vec![429; 100]].concat(), Some("the probe of `If-None-Match: *`")),
+    ];
+    let check_case = async |(statuses, expected_text): (Vec<u16>, Option<&str>)| {
+        let (endpoint, bucket) = start_bucket().await;
+        bucket.lock().probe_statuses = statuses.into();
+        let packs = connect_packs(&endpoint, "").unwrap();
+        let result = packs.upload(PACK, PackBuilder::default()).await;
+        let Some(expected_text) = expected_text else {
+            return assert!(result.is_ok(), "{result:?}");
+        };
+        assert!(result.unwrap_err().to_string().contains(expected_text), "{expected_text}");
+        assert!(packs.get_health().has_failure(), "{expected_text}");
+        packs.upload(PACK, PackBuilder::default()).await.unwrap_err();
+        assert_eq!(packs.get_traffic().put_requests, 1, "a pack was sent after a failed probe");
+        let is_ignored = expected_text.contains("in spite");
+        bucket.lock().probe_statuses.clear();
+        assert_eq!(packs.ignores_preconditions().await, is_ignored);
+        assert_eq!(packs.upload(PACK, PackBuilder::default()).await.is_err(), is_ignored);
+    };
+    futures::future::join_all(cases.map(check_case)).await;
+}
+
 #[tokio::test]
 async fn upload_without_a_connection_needs_no_tombstone() {
     // The socket reserves a port on which nothing listens.

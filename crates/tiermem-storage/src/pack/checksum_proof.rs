@@ -3,19 +3,19 @@
 //! Some services ignore the checksum header of a PUT, and some return it without computing it. The
 //! proof therefore has two parts, and without either the pack is read back:
 //! - The reply to the PUT of the pack has the checksum that the node has sent.
-//! - Within `PROOF_TTL`, each service has refused a probe whose body did not match its checksum.
+//! - Within `PROOF_TTL`, its service has refused a probe whose body did not match its checksum.
 
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::join_all;
 use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
 use object_store::{PutMode, PutOptions, path::Path};
+use tiermem_proto::PackId;
 use tokio::time::{Instant, timeout};
 
 use super::PackStore;
+use super::client::ArchiveClient;
 use super::retry::PROGRESS_TIMEOUT;
-use super::striped::ServiceIndex;
 
 const CHECKSUM_HEADERS: [&str; 2] = ["x-amz-checksum-crc64nvme", "x-amz-checksum-sha256"];
 /// The error codes of S3 and of MinIO for a body that does not match its checksum.
@@ -61,14 +61,14 @@ pub(super) struct ProbeResult {
 }
 
 impl PackStore {
-    /// Whether every service has recently refused a wrong checksum. All callers share one probe.
-    pub(super) async fn verifies_checksums(&self) -> bool {
-        let mut last_probe = self.last_checksum_probe.lock().await;
+    /// Whether the service of `pack` has recently refused a wrong checksum. All callers share one probe.
+    pub(super) async fn verifies_checksums(&self, pack: PackId) -> bool {
+        let client = &self.get_upload_service(pack).client;
+        let mut last_probe = client.last_checksum_probe.lock().await;
         if let Some(result) = last_probe.filter(|result| Instant::now() < result.expiry_time) {
             return result.is_refused;
         }
-        let probes = (0..self.get_service_count().max(1)).map(|index| self.probe_checksums(index));
-        let is_refused = !join_all(probes).await.contains(&false);
+        let is_refused = self.probe_checksums(client).await;
         let expiry_time = Instant::now() + if is_refused { PROOF_TTL } else { RETRY_INTERVAL };
         *last_probe = Some(ProbeResult { is_refused, expiry_time });
         is_refused
@@ -76,17 +76,16 @@ impl PackStore {
 
     /// Returns whether the service refuses a damaged body because of its checksum. A service that
     /// accepts it keeps one small object, because the PUT is conditional.
-    async fn probe_checksums(&self, service_index: usize) -> bool {
+    async fn probe_checksums(&self, client: &ArchiveClient) -> bool {
         let path = Path::from(format!("{}/checksum-probe", self.cluster_id));
         let mut options = PutOptions::from(PutMode::Create);
-        options.extensions.insert(ServiceIndex(service_index));
         options.extensions.insert(DamagedBody);
         {
             let mut traffic = self.client.traffic.lock();
             traffic.claim_requests += 1;
             traffic.claim_write_requests += 1;
         }
-        let put = self.client.store.put_opts(&path, PROBE_BODY.into(), options);
+        let put = client.store.put_opts(&path, PROBE_BODY.into(), options);
         let Ok(Err(error)) = timeout(PROGRESS_TIMEOUT, put).await else { return false };
         let text = error.to_string();
         MISMATCH_CODES.iter().any(|code| text.contains(code))

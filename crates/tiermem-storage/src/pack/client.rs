@@ -15,10 +15,11 @@ use tiermem_proto::api::ArchiveTraffic;
 use tokio::time::{Instant, sleep};
 
 use super::attempt_error::{AttemptError, is_empty_object_error};
-use super::checksum_proof::MatchingChecksum;
+use super::checksum_proof::{MatchingChecksum, ProbeResult};
 use super::health::{ArchiveHealth, ArchiveOperation};
 use super::latency::LatencyTracker;
 use super::limiter::{Limiter, RequestClass};
+use super::precondition_probe::PreconditionProbe;
 use super::retry::{MIN_STALL_DELAY, PROGRESS_TIMEOUT, Progress, run_attempts};
 use super::upload_permits::UploadPermits;
 use crate::{Result, StorageError};
@@ -42,28 +43,36 @@ pub(super) struct ArchiveClient {
     pub health: Arc<ArchiveHealth>,
     pub admission: Admission,
     pub limiter: Limiter,
+    pub precondition_probe: PreconditionProbe,
+    pub last_checksum_probe: tokio::sync::Mutex<Option<ProbeResult>>,
     /// It is locked during a HEAD of [`Self::probe_liveness`].
     liveness_probe: tokio::sync::Mutex<()>,
 }
 
 impl ArchiveClient {
     pub fn new(store: Arc<dyn ObjectStore>, admission: Admission) -> Self {
-        let (latency, traffic, upload_limiter, health, limiter, liveness_probe) =
-            Default::default();
-        Self { store, latency, traffic, upload_limiter, health, admission, limiter, liveness_probe }
+        Self {
+            store,
+            latency: Arc::default(),
+            traffic: Arc::default(),
+            upload_limiter: Arc::default(),
+            health: Arc::default(),
+            admission,
+            limiter: Limiter::default(),
+            precondition_probe: PreconditionProbe::default(),
+            last_checksum_probe: Default::default(),
+            liveness_probe: Default::default(),
+        }
     }
 
     /// A client for the one service behind `store`. It shares the counters of the node with this one.
     pub fn for_service(&self, store: Arc<dyn ObjectStore>) -> Self {
         Self {
-            store,
             latency: self.latency.clone(),
             traffic: self.traffic.clone(),
             upload_limiter: self.upload_limiter.clone(),
             health: self.health.clone(),
-            admission: self.admission.clone(),
-            limiter: Limiter::default(),
-            liveness_probe: Default::default(),
+            ..Self::new(store, self.admission.clone())
         }
     }
 

@@ -127,8 +127,6 @@ pub struct PackStore {
     /// The latest markers from the control leader, after their sequence number.
     received_markers: parking_lot::Mutex<(u64, SequenceMarkers)>,
     last_sequence_check: tokio::sync::Mutex<Option<sequence::SharedCheck>>,
-    precondition_probe: precondition_probe::PreconditionProbe,
-    last_checksum_probe: tokio::sync::Mutex<Option<checksum_proof::ProbeResult>>,
     unconfirmed_packs: parking_lot::Mutex<Vec<confirmation::UnconfirmedPack>>,
 }
 
@@ -160,8 +158,6 @@ impl PackStore {
             identity: None,
             received_markers: Default::default(),
             last_sequence_check: Default::default(),
-            precondition_probe: Default::default(),
-            last_checksum_probe: Default::default(),
             unconfirmed_packs: Default::default(),
             put_options: PutOptions {
                 mode: PutMode::Create,
@@ -217,7 +213,7 @@ impl PackStore {
         confirmation: Confirmation,
         open_requests: &OpenRequests,
     ) -> Result<SentPack> {
-        self.check_earlier_precondition_probe().await?;
+        self.check_earlier_precondition_probe(pack).await?;
         let mut options = self.put_options.clone();
         options.extensions.insert(open_requests.clone());
         let (body, footer) = builder.finish(pack);

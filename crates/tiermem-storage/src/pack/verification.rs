@@ -36,8 +36,9 @@ impl PackStore {
     /// is read back if it is an only copy, or without a proof that the archive has verified its checksum.
     pub async fn verify_upload(&self, sent: SentPack, open_requests: &OpenRequests) -> Result<u64> {
         let is_batched = sent.confirmation == Confirmation::Batched && self.has_other_uploads();
-        let is_intact =
-            !sent.is_only_copy && sent.has_matching_checksum && self.verifies_checksums().await;
+        let is_intact = !sent.is_only_copy
+            && sent.has_matching_checksum
+            && self.verifies_checksums(sent.pack).await;
         let check_pack = async {
             match (is_intact, is_batched) {
                 (false, _) => self.compare_pack(&sent).await,
@@ -48,7 +49,11 @@ impl PackStore {
         // The probe must leave no object in another archive.
         let check_archive = async {
             self.confirm_archive(&sent, is_batched).await?;
-            if sent.requires_preconditions { self.require_preconditions().await } else { Ok(()) }
+            if sent.requires_preconditions {
+                self.require_preconditions(sent.pack).await
+            } else {
+                Ok(())
+            }
         };
         let (pack_result, archive_result) = futures::join!(check_pack, check_archive);
         archive_result.and(pack_result)?;
