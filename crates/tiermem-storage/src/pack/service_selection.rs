@@ -106,7 +106,7 @@ impl PackStore {
         rank_services(&mut services, &format_pack_path(self.cluster_id, pack), |s| s.index);
         let selected = services.into_iter().min_by_key(|service| {
             let state = service.load.0.lock();
-            (state.is_avoided(), state.upload_count)
+            (state.is_avoided(), service.client.limiter.has_stalled_writes(), state.upload_count)
         });
         pack.with_service(selected.expect("services is not empty").id)
     }

@@ -195,6 +195,10 @@ impl Limiter {
         self.0.state.lock().accepts_hedge(Instant::now())
     }
 
+    pub fn has_stalled_writes(&self) -> bool {
+        self.0.state.lock().has_stalled_writes(Instant::now())
+    }
+
     pub fn has_waiting_upload(&self) -> bool {
         self.0.state.lock().has_waiting_upload()
     }

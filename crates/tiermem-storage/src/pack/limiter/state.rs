@@ -333,6 +333,13 @@ impl<W> LimiterState<W> {
             && !is_recent(self.client_congestion_time, now)
     }
 
+    /// Whether the service has stopped answering the running writes, or refuses them.
+    pub fn has_stalled_writes(&self, now: Instant) -> bool {
+        let state = &self.lanes[Lane::BackgroundWrite as usize];
+        let is_refusing = state.window.as_ref().is_some_and(|window| window.is_refusing(now));
+        is_refusing || state.get_stall_duration(now) >= STALL_DURATION
+    }
+
     pub fn has_waiting_upload(&self) -> bool {
         let mut attempts = self.lanes[Lane::BackgroundWrite as usize].queue.values();
         attempts.any(|(attempt, _)| attempt.class >= RequestClass::Upload)

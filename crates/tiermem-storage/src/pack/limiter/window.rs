@@ -72,6 +72,15 @@ impl Window {
         })
     }
 
+    /// Whether the latest request was refused, and that was recently.
+    pub fn is_refusing(&self, now: Instant) -> bool {
+        self.outage.is_some() && self.was_refused(now)
+    }
+
+    fn was_refused(&self, now: Instant) -> bool {
+        self.refusal_time.is_some_and(|time| now - time < PROGRESS_TIMEOUT)
+    }
+
     fn is_idle(&self, now: Instant) -> bool {
         self.running_count == 0 && self.last_end.is_none_or(|(time, _)| now - time >= IDLE_TIMEOUT)
     }
@@ -157,8 +166,8 @@ impl Window {
     /// Grows after a request of `cost` with a tolerable relative `delay`. Without any, the size doubles in
     /// each round trip.
     pub fn increase_size(&mut self, now: Instant, cost: u64, delay: f64) {
-        let was_refused = self.refusal_time.is_some_and(|time| now - time < PROGRESS_TIMEOUT);
-        let growth = if was_refused { SLOW_GROWTH } else { (1.0 - delay).max(SLOW_GROWTH) };
+        let growth =
+            if self.was_refused(now) { SLOW_GROWTH } else { (1.0 - delay).max(SLOW_GROWTH) };
         // A size that no request has used is not tested.
         if self.pause.is_zero() && 2 * self.running_cost >= self.size {
             self.size += (cost as f64 * growth) as u64;
