@@ -1,5 +1,7 @@
 # Uploads to an overloaded archive
 
+The limiter of uploads described here was replaced by [one limiter for each service](archive-limiter.md).
+
 ## Problem
 
 In the run on 300 machines, uploads timed out and were repeated at full concurrency: the archive wrote 74 GB to store

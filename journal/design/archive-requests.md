@@ -1,5 +1,7 @@
 # Timeouts, retries and hedging of archive requests
 
+The rules for retries and for the liveness of a PUT described here were replaced by [one limiter for each service](archive-limiter.md).
+
 ## Problem
 
 An archive GET takes 100 to 200 ms, and a cold recall has a target of 1 s. An archive also hangs

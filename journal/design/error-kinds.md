@@ -20,6 +20,6 @@ it reports the error instead of selecting another backup. That follows from the 
 
 These errors come from libraries that expose the cause only as text:
 
-- `storage/src/pack/retry.rs`: HTTP statuses and S3 error codes in `object_store`.
+- `storage/src/pack/attempt_error.rs`: HTTP statuses and S3 error codes in `object_store`.
 - `storage/src/failure.rs` and `storage/src/log`: panics of the storage engines, and the temporary files of lsm-tree.
 - `names_media_error` in `storage/src/scrub.rs`: the error number in such a message. It only starts a search for an unreadable file.

@@ -7,11 +7,15 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 | Subject | Behavior |
 |---|---|
 | Ranges | One GET spans gaps of up to 1 MiB and reads up to 16 MiB, or 4 MiB of one large value. A larger read runs 16 GETs at a time. Concurrent readers of the same bytes share a GET. |
-| Hedging | A recall or promotion sends a second GET after twice the recent median latency, or the p90 if that is higher. Hedges add at most 10% to the GETs, after a burst of 10. |
-| Background reads | At most 16 MiB in flight on each node |
-| Concurrency | At most 128 GETs of recalls and promotions on each node, and 64 other GETs and DELETEs. A further request waits for up to 5 s. |
-| Retries | Up to 8 attempts, after a stall of at least 1 s, or after an error and an exponential backoff with jitter |
-| Timeout | The archive is unavailable when a request receives nothing for 5 s. A long PUT checks liveness with HEAD requests. |
+| Classes | One [limiter](../design/archive-limiter.md) for each service: reads of clients, control requests, promotion (also moves and deletions), repair (also rebuilds, space relief and backups), upload, scrub. The first two wait only for a connection. Each later one yields for 2 s to the one before. |
+| Window | Background reads and writes each have a window in bytes, with 256 KiB for each request. It starts at 4 MiB, and doubles in each round trip without delay. Four promotions always run. |
+| Congestion | 503 or 429, or a round trip in which every request, or every read of a client, takes over twice the fastest of its size plus 50 ms. It shrinks the window, and below one request adds a pause of up to 16 s. The pause ends within 4.5 s of the last such signal. |
+| Connections | For each service 128 reads of clients, 64 control requests, 32 background reads and 32 writes; 16 of a kind that has had no answer for 2 s. For all services 256 reads of clients and 128 background requests. |
+| Background reads | At most 128 MiB in flight on each node |
+| Budget | 50 tokens for each service. An answer adds one, and so does each second. A retry takes one, and a hedge ten. |
+| Hedging | A read of a client sends a second GET after twice the recent median latency, or the p90 if that is higher, unless the service is congested. |
+| Retries | Up to 8 attempts, after an error and an exponential backoff with jitter. After a stall of at least 1 s, a request is repeated if a later one has been answered; otherwise one request tests the service, after 1, 2, 4 and then 8 to 10 s. |
+| Timeout | A request fails when it receives nothing for 5 s; a background request waits up to 60 s while the service answers others. The PUT of an upload is never repeated beside itself, and waits 60 s for a stall or for throttling. More urgent PUTs share one HEAD, which tests the liveness of their service. |
 | Checksums | Every payload is verified before upload and after download. A mismatch is fetched once more before it counts as damage. |
 | Latency estimate | The median of the p99s of the last 45 windows, each of at least 20 s and 50 GETs. Failed requests do not count. |
 | Probes | Without other GETs, one every 9 s; one a second while the latency is unknown or changing |

@@ -135,11 +135,7 @@ repacked as it goes cold; no payload is repacked twice. A part is not repacked.
 The first three fence a less urgent attempt on the same group; the others wait. Each kind has its own
 loop. After a failed upload, automatic uploads pause for 0.2 s, doubling up to 8 s.
 
-A node also halves its concurrent demotions and pack compactions while the archive is overloaded:
-when a PUT gets a transient error such as 503 `SlowDown`, or when a third of the reads take over 1.5
-times the fastest recent one, plus 100 ms and their transfer at 25 MB/s. The lowest limit is one
-upload with pauses of up to 4 s, and the limit doubles every 10 s. Moves, repairs and space relief
-are exempt.
+The [limiter](archive.md#requests-of-a-node) of each archive service slows down all but moves and promotions while that service is congested.
 
 ## Repair
 
