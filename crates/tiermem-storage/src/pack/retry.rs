@@ -82,7 +82,7 @@ pub(super) struct RequestOptions<'a> {
     class: RequestClass,
     bytes: u64,
     /// After this long without progress, a duplicate may start. It doubles with each one.
-    stall_delay: Option<Duration>,
+    stall_delay: Duration,
     /// The same for the first duplicate of a request that has received nothing.
     hedge_delay: Option<Duration>,
     /// Nobody waits for the result, so the request outlasts stalls and throttling.
@@ -97,7 +97,7 @@ impl ArchiveClient {
             lane,
             class,
             bytes,
-            stall_delay: Some(MIN_STALL_DELAY.max(2 * hedge_delay)),
+            stall_delay: MIN_STALL_DELAY.max(2 * hedge_delay),
             hedge_delay: (class == RequestClass::ClientRead).then_some(hedge_delay),
             is_deferrable: false,
         }
@@ -126,9 +126,9 @@ impl ArchiveClient {
         /// The socket and a proxy accept much of a body before the service has it.
         const MIN_BYTES_PER_SECOND: u64 = 512 << 10;
         let is_deferrable = class >= RequestClass::Upload;
-        let stall_delay = PROGRESS_TIMEOUT + Duration::from_secs(bytes / MIN_BYTES_PER_SECOND);
+        let base_delay = if is_deferrable { MAX_QUEUEING_TIME / 3 } else { PROGRESS_TIMEOUT };
         RequestOptions {
-            stall_delay: (!is_deferrable).then_some(stall_delay),
+            stall_delay: base_delay + Duration::from_secs(bytes / MIN_BYTES_PER_SECOND),
             is_deferrable,
             ..self.create_options(Lane::BackgroundWrite, class, bytes)
         }
@@ -272,26 +272,24 @@ pub(super) async fn run_attempts<T, F: Future<Output = Result<T, AttemptError>>>
             options
                 .hedge_delay
                 .take_if(|_| attempt_count > 1 || progress.get_last_time().is_some());
-            let hedge = options.hedge_delay.map(|delay| (delay, ExtraAttempt::Hedge));
-            if let Some((delay, kind)) =
-                hedge.or(options.stall_delay.zip(Some(ExtraAttempt::Retry)))
-            {
-                let time = last_start_time.max(progress_time) + delay;
-                let start_duplicate =
-                    || limiter.try_start_duplicate(attempt, last_start_time, kind);
-                if let Some(permit) = (time <= now).then(start_duplicate).flatten() {
-                    attempts.push(run_attempt(attempt_count, (permit, None)));
-                    (attempt_count, last_start_time) = (attempt_count + 1, now);
-                    if kind == ExtraAttempt::Retry {
-                        options.stall_delay = Some(2 * delay);
-                    }
-                    continue;
+            let (delay, kind) = match options.hedge_delay {
+                Some(delay) => (delay, ExtraAttempt::Hedge),
+                None => (options.stall_delay, ExtraAttempt::Retry),
+            };
+            let time = last_start_time.max(progress_time) + delay;
+            let start_duplicate = || limiter.try_start_duplicate(attempt, last_start_time, kind);
+            if let Some(permit) = (time <= now).then(start_duplicate).flatten() {
+                attempts.push(run_attempt(attempt_count, (permit, None)));
+                (attempt_count, last_start_time) = (attempt_count + 1, now);
+                if kind == ExtraAttempt::Retry {
+                    options.stall_delay = 2 * delay;
                 }
-                if options.hedge_delay.take_if(|_| time <= now).is_some() {
-                    continue;
-                }
-                due_time = Some(time);
+                continue;
             }
+            if options.hedge_delay.take_if(|_| time <= now).is_some() {
+                continue;
+            }
+            due_time = Some(time);
         }
         let due_time = due_time.map(|time| if time <= now { now + POLL_INTERVAL } else { time });
         let wake_time = deadline.into_iter().chain(due_time).min().unwrap_or(now + POLL_INTERVAL);
