@@ -76,6 +76,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Density: 50 million entries on a node](design/density.md)
 - [Commits on a nearly full NVMe tier](design/space-pressure.md)
 - [Format 4 and cluster versions](design/cluster-versions.md)
+- [Serving only at cluster versions 7 and 8](design/served-versions.md)
 
 ## Placement and migration
 

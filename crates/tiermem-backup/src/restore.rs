@@ -18,7 +18,7 @@ use tiermem_control::{
 };
 use tiermem_member::get_ownership;
 use tiermem_proto::codec::Extension;
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BackupObjectKind, BootId, Error, PackId, Result, ShardId, codec};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, PackStore};
@@ -223,17 +223,13 @@ pub async fn create_plan(
         counter += COUNTER_STEP / 2 + time_us.saturating_sub(backup_time_us);
     }
     let mut map = state.assign_to_founders(nodes, counter)?;
-    // Below version 5, the map could not record the hold on deletions that follows a restore.
-    let min_version = founders.cluster_version.min(Feature::LOSS_HOLDS.get_first_version());
-    map.extension.cluster_version = map.extension.cluster_version.max(min_version);
+    map.extension.cluster_version = map.extension.cluster_version.max(ClusterVersion::MIN_SERVED);
     let RestoreOptions { is_clone, .. } = options;
     let mut ownership =
         ArchiveOwnership { claim: Some(claim_id), is_copy: is_clone, ..Default::default() };
     if !is_clone {
         adopt_source_claims(packs, &mut ownership).await?;
-        if map.extension.cluster_version.supports(Feature::LOSS_HOLDS) {
-            map.extension.loss_hold = LossHold::for_restore(time_us);
-        }
+        map.extension.loss_hold = LossHold::for_restore(time_us);
     }
     map.extension.ownership = Some(Box::new(ownership));
     map.extension.policy =

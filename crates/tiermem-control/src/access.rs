@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::limits::{check_limit, validate_bound, validate_tenant};
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind};
 
@@ -51,24 +50,6 @@ pub enum AccessCommand {
         /// A cluster time that has certainly passed.
         time_us: u64,
     },
-}
-
-impl AccessCommand {
-    /// Fails if a node of cluster `version` could not decode the command.
-    pub fn check_version(&self, version: ClusterVersion) -> Result<(), Error> {
-        let has_limits = match self {
-            Self::CreateToken(token) => token.limits != TokenLimits::default(),
-            command => matches!(command, Self::RemoveExpiredTokens { .. }),
-        };
-        if has_limits && !version.supports(Feature::TOKEN_LIMITS) {
-            return Err(Error::invalid_argument(format!(
-                "cluster version {} has no tokens with a namespace or an expiry; upgrade all nodes, \
-                 and run `tiermem upgrade finalize`",
-                version.0
-            )));
-        }
-        Ok(())
-    }
 }
 
 /// All tenants and tokens.

@@ -6,7 +6,7 @@ mod key_index;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::version::Feature;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{
     AgingClock, AgingTime, BootId, Error, KeyRange, NodeId, ShardId, ShardTable, VOTER_COUNT,
 };
@@ -109,6 +109,18 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
+    /// Fails with `Unavailable` until the control group has converted the state of an older release.
+    pub fn check_conversion(&self) -> Result<(), Error> {
+        let (version, min) = (self.extension.cluster_version, ClusterVersion::MIN_SERVED);
+        if version >= min {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!(
+            "the cluster is converting its data from cluster version {version} to {min}; it serves \
+             once the control group has a leader, so start all nodes with this build"
+        )))
+    }
+
     /// Whether no shard is assigned to the node `id`, or still moves away from it.
     pub fn is_node_replaced(&self, id: NodeId) -> bool {
         self.shards.values().all(|shard| {

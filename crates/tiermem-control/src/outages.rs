@@ -197,9 +197,6 @@ impl OutageDetector {
     ) -> Vec<Command> {
         let has_timed_out = |node: &NodeId| measure_inactivity(*node) > failure_timeout;
         let mut failed_nodes = BTreeSet::from_iter(map.list_up_nodes().filter(has_timed_out));
-        if !map.has_planned_repairs() {
-            return failed_nodes.into_iter().map(Command::MarkDown).collect();
-        }
         let mut previous_nodes = map.extension.outages.awaited_nodes.clone();
         previous_nodes.retain(|node| map.is_down(*node));
         self.renewal_times.retain(|node, _| previous_nodes.contains(node));

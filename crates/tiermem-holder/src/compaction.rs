@@ -167,7 +167,7 @@ impl Compactor {
         let (running, mut candidates): (Vec<_>, Vec<_>) = candidates
             .into_iter()
             .partition(|segment| self.request_times.contains_key(&segment.id));
-        candidates.retain(|segment| self.former_references.allows_compaction(store, segment.id));
+        candidates.retain(|segment| self.former_references.allows_compaction(segment.id));
         let available_bytes = store.segments.available_bytes();
         let space = HolderSpace {
             capacity_bytes: match store.segments.is_limited_by_device() {
@@ -234,7 +234,7 @@ impl Compactor {
             let entries = store.segments.read_directory(id, priority).await.unwrap_or_default();
             self.layouts.insert(id, Layout::new(&entries, store));
             self.former_references.record_directory(store, id, &entries);
-            if !self.former_references.allows_compaction(store, id) {
+            if !self.former_references.allows_compaction(id) {
                 continue;
             }
             let candidate = self.assess_segment(sealed[&id], references);

@@ -6,9 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tiermem_compression::{compress_payload, decompress_range, may_be_compressible};
 use tiermem_proto::codec::compute_checksum;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, Result};
-use tiermem_replica::Shard;
 use tiermem_shard::PayloadRecord;
 use tiermem_shard::query::Slice;
 use tiermem_storage::Payload;
@@ -27,7 +25,6 @@ impl PayloadStore {
     /// Returns the `uncompressed_size` of each element of `payloads`.
     pub async fn compress_payloads(
         &self,
-        shard: &Shard,
         mut payloads: Vec<&mut Payload>,
     ) -> Result<Vec<Option<u32>>> {
         let mut uncompressed_sizes = vec![None; payloads.len()];
@@ -36,9 +33,7 @@ impl PayloadStore {
             .filter(|(_, payload)| is_enabled && may_be_compressible(&payload.data))
             .map(|(index, payload)| (index, payload.data.clone()))
             .collect();
-        if candidates.is_empty()
-            || !self.member.check_index(shard.get_cluster_version())?.supports(Feature::COMPRESSION)
-        {
+        if candidates.is_empty() {
             return Ok(uncompressed_sizes);
         }
         let cost: usize = candidates.iter().map(|(_, data)| FRAME_SETUP_BYTES + data.len()).sum();

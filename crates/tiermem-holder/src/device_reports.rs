@@ -11,7 +11,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::NodeId;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_storage::segment::DeviceSpace;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::Instant;
@@ -49,9 +48,6 @@ pub(crate) struct DeviceReports {
 impl DeviceReports {
     /// Asks those of `members` that have not been asked lately.
     pub async fn refresh_reports(&mut self, store: &PayloadStore, members: &BTreeSet<NodeId>) {
-        if store.member.get_map().extension.cluster_version < ClusterVersion::V6 {
-            return;
-        }
         self.next_call_times.retain(|_, time| Instant::now() < *time);
         let due_members = members.iter().filter(|id| !self.next_call_times.contains_key(id));
         let calls = due_members

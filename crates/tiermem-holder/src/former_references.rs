@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, SegmentId, ShardId};
 use tiermem_storage::DirectoryEntry;
 use tiermem_transport::{Lane, PeerCall};
@@ -144,12 +143,10 @@ impl FormerReferences {
 
     /// Whether a compaction can empty `segment`. Its copies of a former shard are rewritten on this node only
     /// while they wait for space. Otherwise their move is running, and the compaction follows it.
-    pub fn allows_compaction(&self, store: &PayloadStore, segment: SegmentId) -> bool {
-        self.list_shards(segment).iter().map(|id| &self.shards[id]).all(|shard| {
-            let version = store.member.get_map().extension.cluster_version;
-            version.supports(Feature::FORMER_MEMBER_ERASURE)
-                && shard.is_current
-                && shard.references.lacks_space
-        })
+    pub fn allows_compaction(&self, segment: SegmentId) -> bool {
+        self.list_shards(segment)
+            .iter()
+            .map(|id| &self.shards[id])
+            .all(|shard| shard.is_current && shard.references.lacks_space)
     }
 }

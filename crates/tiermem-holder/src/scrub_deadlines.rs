@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tiermem_member::Member;
 use tiermem_member::node_rows::{SEGMENT_SCRUB_PREFIX, encode_row};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{SegmentId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Direction, compute_prefix_end};
@@ -50,9 +49,6 @@ impl StoredDeadlines {
         deadlines: &BTreeMap<SegmentId, Instant>,
         read_segment: Option<SegmentId>,
     ) {
-        if !member.get_map().extension.cluster_version.supports(Feature::STORED_SCRUB_DEADLINES) {
-            return;
-        }
         let removed = self.0.extract_if(.., |id| !deadlines.contains_key(id));
         let mut batch = Vec::from_iter(removed.map(|id| (encode_key(id).into(), None)));
         let (now, now_us) = (Instant::now(), member.get_unix_time_us());

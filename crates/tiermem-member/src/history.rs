@@ -9,7 +9,6 @@ use tiermem_control::{ArchiveOwnership, ClusterMap};
 use tiermem_identity::{
     BootIdentity, DirectoryIdentity, Registration, SenderVerdict, StoredIdentity,
 };
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
@@ -135,13 +134,7 @@ impl DirectoryHistory {
     pub async fn flush_changes(&self, cluster: &ClusterView, index: &dyn Index) {
         let has_leader_decision = self.query_identity(BootIdentity::has_leader_decision);
         let (map, lost) = (cluster.get_map(), cluster.get_lost_nodes());
-        let stores_generations =
-            map.extension.cluster_version.supports(Feature::STORED_GENERATIONS);
-        let plan = self.identity.write().plan_flush(
-            get_ownership(&map),
-            has_leader_decision,
-            stores_generations,
-        );
+        let plan = self.identity.write().plan_flush(get_ownership(&map), has_leader_decision);
         if let Some(row) = &plan.generations_row {
             index.write(vec![encode_row(SERVED_GENERATIONS_KEY, row)]);
         }

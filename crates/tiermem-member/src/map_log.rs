@@ -7,7 +7,6 @@
 
 use tiermem_control::{ClusterMap, MapDelta};
 use tiermem_proto::codec;
-use tiermem_proto::codec::version::Feature;
 use tiermem_storage::index::{IndexRead, WriteBatch};
 use tiermem_storage::{Result, StorageError};
 
@@ -54,8 +53,7 @@ impl MapLog {
     /// replace the record.
     pub fn append_map(&mut self, previous: &ClusterMap, map: &ClusterMap) -> Option<WriteBatch> {
         // No earlier row may keep the name of a deleted tenant.
-        if !previous.extension.cluster_version.supports(Feature::LARGE_MAPS)
-            || previous.access != map.access
+        if previous.access != map.access
             || previous.extension.tenant_deletions != map.extension.tenant_deletions
         {
             return None;
@@ -80,18 +78,20 @@ mod tests {
     use tiermem_proto::{BootId, CommitFloor, CommitFloors, NodeId, ShardId};
     use tiermem_storage::index::{Index, MemoryIndex};
 
+    use tiermem_proto::codec::version::ClusterVersion;
+
     use super::*;
     use crate::{ClusterRecord, ClusterView, DirectoryHistory};
 
     /// Adopts 200 versions of a map with 1,000 shards, each in a new boot. Returns how many of them
     /// have replaced the record.
-    fn count_checkpoints(feature: Feature) -> usize {
+    fn count_checkpoints() -> usize {
         let founders = Vec::from_iter((1..=5).map(|number| Founder {
             info: NodeInfo { name: number.to_string(), ..NodeInfo::default() },
             boot: BootId::default(),
         }));
         let mut map = ClusterMap::create(BootId::default(), &founders, 1000, 0, 1.0).unwrap();
-        map.extension.cluster_version = feature.get_first_version();
+        map.extension.cluster_version = ClusterVersion::MIN_SERVED;
         let (index, mut record) =
             (Arc::new(MemoryIndex::default()), ClusterRecord::new(NodeId(1), map.clone()));
         index.write(vec![record.to_row()]);
@@ -113,12 +113,7 @@ mod tests {
 
     #[test]
     fn few_versions_of_a_large_map_replace_the_record() {
-        let checkpoint_count = count_checkpoints(Feature::LARGE_MAPS);
+        let checkpoint_count = count_checkpoints();
         assert!((1..=3).contains(&checkpoint_count), "checkpoint_count={checkpoint_count}");
-    }
-
-    #[test]
-    fn cluster_version_5_stores_no_delta() {
-        assert_eq!(count_checkpoints(Feature::COMMIT_FLOORS), 200);
     }
 }

@@ -237,16 +237,14 @@ impl ClusterView {
         record.running_nodes.get_or_init(|| Arc::new(nodes.map(|(id, _)| *id).collect())).clone()
     }
 
-    /// The lost nodes and the floor with which the replicas of `shard` compute a quorum. From
-    /// cluster version 5 on, the floor decides whether data loss is accepted.
+    /// The lost nodes and the floor with which the replicas of `shard` compute a quorum. The floor
+    /// decides whether data loss is accepted.
     pub fn get_quorum_inputs(&self, shard: ShardId) -> (Arc<LostNodes>, CommitFloor) {
         let record = self.record.read();
         let (mut lost, mut floor) =
             (record.lost.clone(), record.extension.commit_floors.get_floor(shard));
         floor.is_resuming &= self.are_floors_confirmed();
-        if record.map.extension.cluster_version.supports(Feature::COMMIT_FLOORS)
-            && lost.values().any(|is_accepted| *is_accepted != floor.is_resuming)
-        {
+        if lost.values().any(|is_accepted| *is_accepted != floor.is_resuming) {
             lost = Arc::new(lost.keys().map(|node| (*node, floor.is_resuming)).collect());
         }
         (lost, floor)

@@ -8,7 +8,6 @@ use tiermem_member::Warning;
 use tiermem_placement::ArchiveLatencyFilter;
 use tiermem_placement::Policy;
 use tiermem_placement::reconciler::{Task, TaskReport};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Epoch, Result};
 use tiermem_shard::{Command, ShardRecord, query};
 use tokio::time::Instant;
@@ -65,9 +64,7 @@ impl Housekeeper {
         }
         let extension = query::get_shard_extension(&self.engine.shard.take_snapshot().rows);
         let extension = self.engine.member.check_index(extension)?;
-        if extension.cluster_version.supports(Feature::PROMPT_SCHEDULING)
-            && !extension.has_prompt_scheduling
-        {
+        if !extension.has_prompt_scheduling {
             self.engine.shard.propose(&Command::EnablePromptScheduling).await?;
         }
         let targets = *Policy::new(&self.engine.member.policy.get_config()).kind_targets();

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use tiermem_placement::planner::Topology;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{FileId, GroupKey, Location, Result};
 use tiermem_shard::search::list_stored_pages;
 use tiermem_shard::{Command, PayloadRecord, Slot, query};
@@ -33,10 +32,6 @@ impl Repairer {
     /// Drops the index pages that the repair of `groups` has left without a usable copy, since a search
     /// builds them from their documents. Returns whether it has dropped any.
     pub(crate) async fn drop_lost_pages(&self, groups: &[GroupKey]) -> Result<bool> {
-        let version = self.engine.member.check_index(self.engine.shard.get_cluster_version())?;
-        if !version.supports(Feature::SEARCH_PAGE_FORMAT_4) {
-            return Ok(false);
-        }
         let (topology, mut has_dropped_pages) = (self.engine.take_view()?.topology, false);
         for group in groups {
             tokio::task::coop::consume_budget().await;

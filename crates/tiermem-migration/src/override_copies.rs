@@ -16,7 +16,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::boundary::resolve_in_namespace;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Result, TtlTime};
 use tiermem_shard::backup::import::get_restore_version;
@@ -67,17 +66,9 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
         let rows = shard.take_owning_snapshot(&address.encode_prefix()).await?.rows;
         Ok(member.check_index(query::get_overrides(&rows, &address))?.unwrap_or_default())
     });
-    replicas.register_owner_call(
-        member,
-        |member, shard, ExtendRestoredTtl(extension)| async move {
-            let state =
-                member.check_index(query::get_shard_extension(&shard.take_snapshot().rows))?;
-            if !state.cluster_version.supports(Feature::RESTORED_TTL_EXTENSIONS) {
-                return Err(Error::unavailable("extending a restored TTL needs cluster version 5"));
-            }
-            shard.propose(&Command::ExtendRestoredTtl(extension)).await.map(drop)
-        },
-    );
+    replicas.register_owner_call(member, |_, shard, ExtendRestoredTtl(extension)| async move {
+        shard.propose(&Command::ExtendRestoredTtl(extension)).await.map(drop)
+    });
     replicas.register_owner_call(
         migrator,
         |migrator, shard, RefreshOverrideCopy(address)| async move {
@@ -197,9 +188,7 @@ impl OverrideCopier {
         // The guard keeps the overrides of a deleted tenant from the next tenant of that name.
         let map = self.engine.member.get_map();
         map.access.get_quota(tenant).map_err(|error| Error::unavailable(error.message))?;
-        let can_store_id =
-            self.engine.get_shard_extension()?.cluster_version.supports(Feature::TTL_RESTORE_IDS);
-        let restore_id = map.get_restore_id().filter(|_| is_ttl_change && can_store_id);
+        let restore_id = map.get_restore_id().filter(|_| is_ttl_change);
         let guard = WriteGuard { map_version: map.version, restore_id, ..WriteGuard::default() };
         let term = self.engine.shard.get_view().term;
         if copies.has_pending_entry {
@@ -232,9 +221,7 @@ impl OverrideCopier {
         if self.engine.shard.get_view().term != term {
             return Err(Error::not_leader(None));
         }
-        for step in
-            plan_copy(self.get_stored_overrides(address)?, overrides, self.engine.has_ttl_stamps()?)
-        {
+        for step in plan_copy(self.get_stored_overrides(address)?, overrides) {
             copies.has_pending_entry = true;
             self.store_overrides(address, Some(step.target), step.ttl, guard).await?;
         }
@@ -257,15 +244,7 @@ impl OverrideCopier {
         let rows = self.engine.shard.take_snapshot().rows;
         // Cluster version 4 stores no restore IDs. Its only evidence is the start of the TTL, which
         // wrong clocks can move past the backup.
-        if self.engine.member.check_index(get_restore_version(&rows))?.is_none()
-            || !self
-                .engine
-                .member
-                .get_map()
-                .extension
-                .cluster_version
-                .supports(Feature::TTL_RESTORE_IDS)
-        {
+        if self.engine.member.check_index(get_restore_version(&rows))?.is_none() {
             return Ok(ttl.start_time <= backup_time);
         }
         let restore_id =
@@ -333,17 +312,12 @@ impl OverrideCopier {
 }
 
 /// The values to set in turn, so that a copy that is `stored` becomes `authoritative`.
-fn plan_copy(stored: Overrides, authoritative: Overrides, has_ttl_stamps: bool) -> Vec<Overrides> {
-    // After a pause of its leader, a newer setting can have an earlier time. Without stamps, the groups
-    // would count from that time.
-    let is_new_setting = |old: Ttl, new: Ttl| match has_ttl_stamps {
-        true => old.start_time != new.start_time,
-        false => old.start_time < new.start_time,
-    };
+fn plan_copy(stored: Overrides, authoritative: Overrides) -> Vec<Overrides> {
+    // After a pause of its leader, a newer setting can have an earlier time.
     let get_settings = |value: Overrides| (value.target, value.ttl.map(|ttl| ttl.duration));
     match stored.ttl.zip(authoritative.ttl) {
         // Setting an equal duration keeps the start time, so another duration is set first.
-        Some((old, new)) if old.duration == new.duration && is_new_setting(old, new) => {
+        Some((old, new)) if old.duration == new.duration && old.start_time != new.start_time => {
             let duration = new.duration.saturating_sub(Duration::from_nanos(1));
             vec![Overrides { ttl: Some(Ttl { duration, ..new }), ..authoritative }, authoritative]
         }

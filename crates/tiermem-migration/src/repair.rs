@@ -13,7 +13,6 @@ use tiermem_control::RepairProgress;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, Purpose, Scope};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{BootId, FileId, GroupKey, NodeId, Result, SegmentId};
 use tiermem_shard::{DurableTier, FileRecord, GroupRecord, query};
@@ -158,10 +157,6 @@ impl Repairer {
             return Ok(false);
         }
         let view = self.engine.take_view()?;
-        // Without the feature, an erasure waits for these moves, so the status must report them.
-        if !view.cluster_version.supports(Feature::FORMER_MEMBER_ERASURE) {
-            return Ok(false);
-        }
         self.forget_restored_groups(&view)?;
         let members = &self.engine.shard.get_membership().members;
         let deferred_sources = self.list_deferred_sources(&view);

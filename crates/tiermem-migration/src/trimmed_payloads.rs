@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tiermem_holder::{RewriteTrimmedPayloads, get_copy_count};
 use tiermem_proto::codec::compute_checksum;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, PayloadId, Result};
 use tiermem_shard::trimmed_payloads::{
@@ -50,11 +49,6 @@ impl PackEraser {
     async fn rewrite_payloads(&self, traces: &[TraceAddress]) -> Result<()> {
         let _lock = self.payload_rewrite.lock().await;
         let rows = self.engine.shard.take_linearizable_snapshot().await?.rows;
-        let version =
-            self.engine.member.check_index(query::get_shard_extension(&rows))?.cluster_version;
-        if !version.supports(Feature::TRIMMED_PAYLOAD_REPLACEMENT) {
-            return Err(Error::unavailable("the shard has not activated cluster version 5"));
-        }
         if self.find_trimmed_payloads(&rows, traces)?.is_empty() {
             return Ok(());
         }
@@ -147,8 +141,7 @@ impl PackEraser {
         );
         let (id, checksum) = (self.engine.store.allocate_payload_id(), compute_checksum(&data));
         let mut payload = Payload { id, checksum, data };
-        let uncompressed_size =
-            self.engine.store.compress_payloads(&self.engine.shard, vec![&mut payload]).await?[0];
+        let uncompressed_size = self.engine.store.compress_payloads(vec![&mut payload]).await?[0];
         Ok(Suffix { trace, old_id, payload, uncompressed_size })
     }
 

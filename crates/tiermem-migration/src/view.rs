@@ -11,7 +11,6 @@ use tiermem_placement::space::{
     MAX_REPAIR_UTILIZATION, Pressure, combine_utilizations, count_local_bytes,
 };
 use tiermem_placement::{Context, Policy};
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{AgingTime, FileId, NodeId, Result};
 use tiermem_shard::{ShardRecord, query};
 use tiermem_storage::index::Keyspace;
@@ -29,19 +28,12 @@ pub(crate) struct View {
     /// The bytes of all local copies of the shard.
     pub local_bytes: u64,
     pub now: AgingTime,
-    pub cluster_version: ClusterVersion,
 }
 
 impl View {
     pub fn get_context(&self) -> Context<'_> {
         let pressure = self.get_pressure();
-        Context {
-            policy: &self.policy,
-            topology: &self.topology,
-            pressure,
-            now: self.now,
-            cluster_version: self.cluster_version,
-        }
+        Context { policy: &self.policy, topology: &self.topology, pressure, now: self.now }
     }
 
     pub fn get_pressure(&self) -> Pressure {
@@ -96,9 +88,7 @@ impl Engine {
         topology.refusing = &self.refusing_holders.list_items() & &topology.full;
         nodes.classify_holders(&mut topology, &holders, map.shards.get(&self.shard.id));
         self.classify_unresponsive_holders(&mut topology, &nodes);
-        let extension = self.member.check_index(query::get_shard_extension(&snapshot.rows))?;
         Ok(View {
-            cluster_version: extension.cluster_version,
             applied_index: snapshot.applied.index,
             rows: snapshot.rows,
             policy,

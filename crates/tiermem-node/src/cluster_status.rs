@@ -61,6 +61,7 @@ pub fn describe_cluster(
     let (tolerance, conditions) = tolerance::assess_tolerance(map, &nodes, &config.cluster);
     let mut status = summarize_cluster(nodes, &shards, &config.prices);
     status.conditions.extend(conditions);
+    status.conditions.extend(health::describe_conversion(map));
     ClusterStatus {
         tolerance: Some(tolerance),
         cluster_id: map.cluster_id.to_string(),

@@ -28,7 +28,7 @@ mod split;
 mod startup;
 mod status;
 
-pub use cluster::{can_catch_up, convert_to_unknown_outcome, refresh_map};
+pub use cluster::{can_catch_up, check_peer_versions, convert_to_unknown_outcome, refresh_map};
 pub use data::{Caller, CommitUpload, DataStream, ExportStream, read_small};
 pub use node::Node;
 pub use quota::TenantUsage;

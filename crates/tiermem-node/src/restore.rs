@@ -77,7 +77,7 @@ impl NodeService {
         let mut founders = describe_founders(&nodes);
         founders.nodes.sort_by(|left, right| left.info.name.cmp(&right.info.name));
         founders.default_config.archive.durable = self.config().archive.inferred_durable;
-        incomplete_backups::validate_policy(request, &founders)?;
+        incomplete_backups::validate_policy(request)?;
         let claim_id = compute_claim_id(&founders.nodes);
         let is_requested_cluster =
             |id: BootId| request.cluster_id.is_empty() || request.cluster_id.parse() == Ok(id);
@@ -305,7 +305,7 @@ impl NodeService {
         let plan = select_backups().await?;
         for node in nodes {
             let version = plan.map.extension.cluster_version;
-            node.versions.check_active(version).map_err(Error::invalid_argument)?;
+            node.versions.check_readable(version).map_err(Error::invalid_argument)?;
         }
         if options.is_clone {
             plan.write_claim(&packs).await?;
@@ -443,7 +443,7 @@ impl NodeService {
         ));
         let nodes = nodes.await;
         let handshake_failure = nodes.iter().find_map(|node| match node {
-            Err(CallError::Handshake(error)) => Some(error),
+            Err(CallError::Handshake(error) | CallError::OutdatedPeer(error)) => Some(error),
             _ => None,
         });
         // The address may also have been reused, so only a recent claim makes it count as the source.

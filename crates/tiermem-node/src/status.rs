@@ -6,6 +6,7 @@ use tiermem_consensus::RecoveryState;
 use tiermem_control::{NodeState, RepairProgress};
 use tiermem_holder::get_scrub_status;
 use tiermem_member::Warning;
+use tiermem_proto::codec::version::{ClusterVersion, get_supported_versions};
 use tiermem_proto::{NodeId, ShardId, api};
 use tiermem_replica::Shard;
 use tiermem_shard::query;
@@ -93,8 +94,9 @@ pub(crate) fn describe_routing(node: &Node, request: api::GetRoutingRequest) -> 
         identity: Some(identity),
         node_id: node.member.id.0,
         unreachable_node_ids: Vec::new(),
-        cluster_version: map.extension.cluster_version.0,
-        max_cluster_version: tiermem_proto::codec::version::get_supported_versions().max.0,
+        // No request is served at an older version.
+        cluster_version: map.extension.cluster_version.max(ClusterVersion::MIN_SERVED).0,
+        max_cluster_version: get_supported_versions().max.0,
     }
 }
 

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_shard::{
     DurableTier, GroupRecord, PayloadRecord, Schedule, Slot, Target, Touch, query,
@@ -36,8 +35,6 @@ pub struct Context<'a> {
     pub pressure: Pressure,
     /// The current time.
     pub now: AgingTime,
-    /// The cluster version of the shard.
-    pub cluster_version: ClusterVersion,
 }
 
 /// The result of an evaluation.

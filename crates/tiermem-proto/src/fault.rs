@@ -145,7 +145,6 @@ pub type FailpointHandler = Box<dyn Fn(NodeId, &str) -> Option<Suspension>>;
 thread_local! {
     static VIOLATION: std::cell::Cell<Option<String>> = const { std::cell::Cell::new(None) };
     static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
-    static EMULATES_INLINE_COMMITS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
     static HANDLER: std::cell::RefCell<Option<FailpointHandler>> =
         const { std::cell::RefCell::new(None) };
 }
@@ -184,21 +183,6 @@ const _: () = {
         index += 1;
     }
 };
-
-/// Makes the leaders on this thread propose inline payloads below cluster version 6, as the builds of
-/// those versions do. This build must apply such entries, but never proposes one.
-pub fn emulate_inline_commits() {
-    #[cfg(debug_assertions)]
-    EMULATES_INLINE_COMMITS.set(true);
-}
-
-/// Whether [`emulate_inline_commits`] has been called on this thread.
-pub fn is_emulating_inline_commits() -> bool {
-    #[cfg(debug_assertions)]
-    return EMULATES_INLINE_COMMITS.get();
-    #[cfg(not(debug_assertions))]
-    false
-}
 
 /// Keeps the first violated invariant of this thread. A node survives it, but a simulation fails.
 #[cfg_attr(not(debug_assertions), allow(unused_variables))]

@@ -6,7 +6,6 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, Command, MapDelta, NodeState};
 use tiermem_member::Member;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
@@ -49,13 +48,11 @@ async fn flush_token_changes(member: &Member) -> Result<()> {
 
 /// Sends `map` to the node `id`, as a delta unless the node does not adopt that.
 async fn send_map(member: &Member, id: NodeId, map: &ClusterMap) -> Result<()> {
-    if map.extension.cluster_version.supports(Feature::LARGE_MAPS) {
-        let send_delta =
-            |version| member.call(id, AdoptDelta(map.extract_delta(version)), CALL_TIMEOUT);
-        let version = send_delta(map.version - 1).await?;
-        if version >= map.version || send_delta(version).await? >= map.version {
-            return Ok(());
-        }
+    let send_delta =
+        |version| member.call(id, AdoptDelta(map.extract_delta(version)), CALL_TIMEOUT);
+    let version = send_delta(map.version - 1).await?;
+    if version >= map.version || send_delta(version).await? >= map.version {
+        return Ok(());
     }
     member.call(id, AdoptMap(map.clone()), CALL_TIMEOUT).await
 }

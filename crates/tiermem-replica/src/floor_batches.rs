@@ -9,7 +9,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{Command, MapDelta};
 use tiermem_proto::codec::Extension;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{CommitFloors, Result, ShardId};
 use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep_until};
@@ -74,12 +73,8 @@ pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
 
 /// Records `floors` in the cluster map, and adopts the new map.
 pub(crate) async fn submit_floors(host: &Arc<ReplicaHost>, floors: CommitFloors) -> Result<()> {
-    let (map, floors) = (host.member.get_map(), Extension(floors));
-    if !map.extension.cluster_version.supports(Feature::LARGE_MAPS) {
-        return crate::submit(host, Command::RaiseFloors(floors)).await.map(drop);
-    }
-    let call = RecordFloors { map_version: map.version, floors };
-    drop(map);
+    let call =
+        RecordFloors { map_version: host.member.get_map().version, floors: Extension(floors) };
     host.member.cluster.adopt_delta(host.call_leader(ShardId::CONTROL, call).await?);
     Ok(())
 }

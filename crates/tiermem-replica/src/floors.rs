@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{Command, ReplicaSummary};
-use tiermem_proto::codec::version::Feature;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{CommitFloor, CommitFloors, Error, LogPosition, Result, ShardId, codec};
 use tiermem_shard::query;
 use tokio::sync::oneshot;
@@ -40,7 +40,6 @@ impl ReplicaHost {
         let membership = &view.applied.membership;
         if (view.leader, view.term) != (Some(self.member.id), view.applied.term)
             || !membership.outgoing_voters.is_empty()
-            || !self.member.get_map().extension.cluster_version.supports(Feature::COMMIT_FLOORS)
         {
             return None;
         }
@@ -95,23 +94,30 @@ impl ReplicaHost {
         Ok(summaries)
     }
 
-    /// The commands that precede all other proposals of a new leader of `shard`. They are idempotent.
-    pub(crate) fn list_resume_commands(&self, shard: ShardId) -> Vec<Bytes> {
-        let term = self.member.cluster.get_quorum_inputs(shard).1.get_resume_term();
-        let commands = match shard {
-            _ if term == 0 => vec![],
-            ShardId::CONTROL if term <= self.member.get_map().extension.resume_term => vec![],
-            ShardId::CONTROL => {
-                let map = self.member.cluster.get_map_with_lost_nodes();
-                vec![codec::encode(&Command::Resume(Box::new(map)))]
-            }
-            _ => vec![
-                codec::encode(&tiermem_shard::Command::ActivateVersion(
-                    Feature::RESUME_ENTRIES.get_first_version(),
-                )),
-                codec::encode(&tiermem_shard::Command::Resume { term }),
-            ],
+    /// Whether the applied state of `shard` is older than the versions at which this build serves.
+    pub fn needs_conversion(&self, shard: &Shard) -> bool {
+        let version = match shard.id {
+            ShardId::CONTROL => Ok(self.member.get_map().extension.cluster_version),
+            _ => self.member.check_index(shard.get_applied_version()),
         };
-        commands.into_iter().map(Bytes::from).collect()
+        !version.is_ok_and(|version| version >= ClusterVersion::MIN_SERVED)
+    }
+
+    /// The commands that precede all other proposals of a new leader of `shard`. They are idempotent.
+    /// So no entry of this build is applied below [`ClusterVersion::MIN_SERVED`].
+    pub(crate) fn list_resume_commands(&self, shard: &Shard) -> Vec<Bytes> {
+        let term = self.member.cluster.get_quorum_inputs(shard.id).1.get_resume_term();
+        let version = self.needs_conversion(shard).then_some(ClusterVersion::MIN_SERVED);
+        let commands = if shard.id == ShardId::CONTROL {
+            // `Resume` compares map versions, which an earlier activation would change.
+            let resume = (term > self.member.get_map().extension.resume_term)
+                .then(|| Command::Resume(Box::new(self.member.cluster.get_map_with_lost_nodes())));
+            [resume, version.map(Command::ActivateVersion)].map(|c| c.map(|c| codec::encode(&c)))
+        } else {
+            let resume = (term > 0).then_some(tiermem_shard::Command::Resume { term });
+            let activation = version.map(tiermem_shard::Command::ActivateVersion);
+            [activation, resume].map(|c| c.map(|c| codec::encode(&c)))
+        };
+        commands.into_iter().flatten().map(Bytes::from).collect()
     }
 }

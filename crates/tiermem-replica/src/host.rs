@@ -172,7 +172,9 @@ impl ReplicaHost {
 
     /// As [`Self::get_led_shard`], for the shard that owns the encoded `key`.
     pub fn find_key_leader(&self, key: &[u8]) -> Result<Arc<Shard>> {
-        let shard = self.get_led_shard(self.member.get_map().find_shard(key))?;
+        let map = self.member.get_map();
+        map.check_conversion()?;
+        let shard = self.get_led_shard(map.find_shard(key))?;
         self.check_repeated_splits(&shard)?;
         // A request stores times. A leader reaches a quorum, so it lacks the time only briefly.
         self.member.clock.check_estimate()?;

@@ -14,7 +14,6 @@ use tiermem_consensus::{
 };
 use tiermem_control::ClusterMap;
 use tiermem_member::Member;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, NodeId, ShardId, codec};
 use tiermem_shard::{Outcome, query};
 use tiermem_storage::Result;
@@ -192,12 +191,6 @@ impl HostedReplica {
     pub fn tick(&mut self, host: &Arc<ReplicaHost>, map: &ClusterMap) {
         self.tick_count += 1;
         update_quorum_inputs(host, self.shard.id, &mut self.replica);
-        if map.extension.cluster_version.supports(Feature::CORE_QUORUMS) {
-            self.replica.allow_core();
-        }
-        if map.extension.cluster_version.supports(Feature::JOINT_CORES) {
-            self.replica.allow_joint_core();
-        }
         let desired_voters = map.shards.get(&self.shard.id).map_or(&[][..], |s| &s.replicas);
         if host.member.is_stopping.load(Ordering::Relaxed) {
             let running = desired_voters.iter().filter(|node| !map.has_planned_stop(**node));
@@ -241,7 +234,7 @@ impl HostedReplica {
             tracing::debug!(shard = %self.shard.id, ?led_term, "leadership changed");
             self.led_term = led_term;
             self.resume_commands =
-                led_term.map(|_| host.list_resume_commands(self.shard.id)).unwrap_or_default();
+                led_term.map(|_| host.list_resume_commands(&self.shard)).unwrap_or_default();
             if led_term.is_some() {
                 // A suspension ends the terms of this node, also if it has stopped both clocks.
                 host.member.clock.invalidate_samples();
@@ -309,11 +302,11 @@ impl HostedReplica {
         (self.row, self.offloaded_batch) = (row, None);
         self.load_range(host)?;
         self.observe_term(host);
-        self.publish();
+        self.publish(host);
         Ok(())
     }
 
-    fn publish(&mut self) {
+    fn publish(&mut self, host: &ReplicaHost) {
         let mut view = self.shard.view.write();
         if view.applied.membership != self.row.applied.membership {
             self.observer.record_membership_change();
@@ -327,7 +320,8 @@ impl HostedReplica {
         if has_leader_applied {
             self.observer.record_leader_apply(&self.shard);
         }
-        if starts_leading {
+        // The tasks of a leader need not know older cluster versions.
+        if starts_leading && !host.needs_conversion(&self.shard) {
             self.observer.start_leading(&self.shard);
             self.shard.view.write().is_leading = true;
         }

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::{AppliedState, Tombstone};
 use tiermem_control::ClusterMap;
 use tiermem_member::node_rows::{REPLICA_PREFIX, encode_row, encode_shard_key};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{BootId, NodeId, ShardId, codec};
 use tiermem_shard::Command;
 use tiermem_storage::index::{
@@ -157,7 +156,7 @@ pub fn create_initial_rows(node: NodeId, genesis: &Genesis) -> WriteBatch {
                 let empty_membership = Default::default();
                 apply_command(&empty_membership, Command::ActivateVersion(version));
                 // A founder has no earlier segment to check.
-                for (node, boot) in founders.filter(|_| version.supports(Feature::LARGE_MAPS)) {
+                for (node, boot) in founders {
                     let check = Command::FinishSegmentCheck { node, boot, damaged: Vec::new() };
                     apply_command(&applied.membership, check);
                 }

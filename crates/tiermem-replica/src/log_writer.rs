@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use tiermem_consensus::LogUpdate;
 use tiermem_member::Warning;
 use tiermem_proto::ShardId;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_storage::log::{LogPosition, LogWrite};
 use tiermem_storage::scheduler::LatencyClass;
@@ -34,7 +33,6 @@ const MAX_UNFLUSHED_LOG_BYTES: u64 = 48 << 20;
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 /// A node syncs an empty batch this often, because only a write reveals a stalled disk.
 const IDLE_SYNC_INTERVAL: Duration = Duration::from_secs(5);
-const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The condition of a node whose log write is overdue.
 pub const STALL_CODE: &str = "log_stalled";
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -261,11 +259,8 @@ pub(crate) async fn run_idle_syncs(host: Arc<ReplicaHost>) -> Result<()> {
     }
 }
 
-/// Converts the log once no rollback is possible, and then maintains its files.
+/// Maintains the files of the log.
 pub(crate) async fn run_log_maintenance(host: Arc<ReplicaHost>) -> Result<()> {
-    while !host.member.get_map().extension.cluster_version.supports(Feature::FRAMED_LOG) {
-        tokio::time::sleep(VERSION_POLL_INTERVAL).await;
-    }
     host.member.environment.log.run_maintenance(host.segments.scheduler()).await
 }
 

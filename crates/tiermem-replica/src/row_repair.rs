@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::{CommittedCommand, RecoveryState};
 use tiermem_control::RowRepair;
 use tiermem_proto::api::{RepairShardRequest, RepairShardResponse};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Membership, NodeId, ShardId, VOTER_COUNT, codec};
 use tiermem_shard::{RepairRules, list_damaged_groups, rebuild_derived_rows};
 use tiermem_storage::index::{Changes, IndexRead, Transaction};
@@ -57,8 +56,6 @@ struct HaltExtension {
     is_running: bool,
     /// Whether the replica has rejoined in this boot, and so has passed all earlier entries.
     is_active: bool,
-    /// Whether the version of the shard selects [`RepairRules::Version5`] without the map.
-    has_complete_rules: bool,
 }
 
 pub(crate) fn start(host: &Arc<ReplicaHost>) {
@@ -72,11 +69,7 @@ pub(crate) fn start(host: &Arc<ReplicaHost>) {
         let Membership { voters, outgoing_voters, .. } = Membership::clone(&membership);
         let is_running = shard.get_halt_cause().is_none();
         let is_active = shard.get_view().recovery_state == RecoveryState::Active;
-        let rules = RepairRules::select_by_shard_version(&shard.take_snapshot().rows);
-        let has_complete_rules = matches!(rules, Ok(RepairRules::Version5));
-        let extension =
-            HaltExtension { voters, outgoing_voters, is_running, is_active, has_complete_rules }
-                .into();
+        let extension = HaltExtension { voters, outgoing_voters, is_running, is_active }.into();
         let attempts = shard.halt.lock().attempts.clone();
         Ok(HaltReport {
             applied_index: shard.get_view().applied.index,
@@ -188,17 +181,6 @@ impl ReplicaHost {
                      repair needs a majority of halted, lost or empty voters, and no replica that has \
                      applied that entry; see \"Violated invariants\" in docs/operations/runbooks.md",
                     halves[0].len()
-                )));
-            }
-            if repair.accept_data_loss
-                && !map.extension.cluster_version.supports(Feature::COMPLETE_ROW_REPAIRS)
-                && !halted().any(|(_, report)| report.extension.has_complete_rules)
-            {
-                return Err(Error::invalid_argument(format!(
-                    "at cluster version {}, a repair of shard {shard} may delete its damaged groups \
-                     incompletely; upgrade all nodes, run `tiermem upgrade finalize`, and repeat the \
-                     command",
-                    map.extension.cluster_version
                 )));
             }
             crate::submit_and_broadcast(self, tiermem_control::Command::RepairRows(repair)).await?;

@@ -145,8 +145,13 @@ impl Shard {
     }
 
     /// The cluster version of the applied state.
-    pub fn get_cluster_version(&self) -> tiermem_storage::Result<ClusterVersion> {
+    pub fn get_applied_version(&self) -> tiermem_storage::Result<ClusterVersion> {
         Ok(query::get_shard_extension(&self.take_snapshot().rows)?.cluster_version)
+    }
+
+    /// The lowest version at which an entry that this replica proposes now can be applied.
+    pub fn get_cluster_version(&self) -> tiermem_storage::Result<ClusterVersion> {
+        Ok(self.get_applied_version()?.max(ClusterVersion::MIN_SERVED))
     }
 
     /// Calls `write_changes`, and records the keys of `changes` in the same step.

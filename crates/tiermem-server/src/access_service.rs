@@ -7,7 +7,6 @@ use futures::TryStreamExt;
 use tiermem_control::{AccessCommand, ClusterMap, Quota, TokenRecord};
 use tiermem_node::NodeService;
 use tiermem_proto::api::access_server::Access;
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{Error, ErrorKind, Result, TOKEN_SECRET_METADATA_KEY, api, limits};
 use tiermem_security::{Secret, Token};
 use tokio::sync::SemaphorePermit;
@@ -28,8 +27,8 @@ const MAX_CHANGE_DELAY: Duration = Duration::from_secs(10);
 
 /// The secret that all attempts of `request` share, or a new one unless they are deduplicated: a late
 /// attempt would then make a revoked secret valid again.
-fn resolve_secret<T>(request: &Request<T>, version: ClusterVersion) -> Result<Secret> {
-    if extract_request_id(request)?.is_none() || !version.supports(Feature::CONTROL_REQUEST_LOG) {
+fn resolve_secret<T>(request: &Request<T>) -> Result<Secret> {
+    if extract_request_id(request)?.is_none() {
         return Ok(Secret::generate());
     }
     let value = request.metadata().get(TOKEN_SECRET_METADATA_KEY);
@@ -183,8 +182,7 @@ impl Access for Gateway {
         };
         tenant.map(limits::validate_tenant).transpose()?;
         remove_expired_tokens(&service, EXPIRED_TOKEN_RETENTION).await?;
-        let version = service.get_node()?.member.get_map().extension.cluster_version;
-        let secret = resolve_secret(&request, version)?;
+        let secret = resolve_secret(&request)?;
         let (secret_hash, creation_time_us) =
             (secret.compute_hash(), service.get_node()?.member.get_unix_time_us());
         let record = TokenRecord {
@@ -248,11 +246,10 @@ mod tests {
     #[test]
     fn secret_of_the_client_needs_deduplication() {
         let (mut request, secret) = (Request::new(()), "a".repeat(64));
-        let metadata = request.metadata_mut();
-        metadata.insert(tiermem_proto::REQUEST_ID_METADATA_KEY, "0".repeat(48).parse().unwrap());
-        metadata.insert(TOKEN_SECRET_METADATA_KEY, secret.parse().unwrap());
-        let is_used =
-            |version| resolve_secret(&request, ClusterVersion(version)).unwrap().expose() == secret;
-        assert_eq!([4, 5].map(is_used), [false, true]);
+        request.metadata_mut().insert(TOKEN_SECRET_METADATA_KEY, secret.parse().unwrap());
+        assert_ne!(resolve_secret(&request).unwrap().expose(), secret);
+        let request_id = "0".repeat(48).parse().unwrap();
+        request.metadata_mut().insert(tiermem_proto::REQUEST_ID_METADATA_KEY, request_id);
+        assert_eq!(resolve_secret(&request).unwrap().expose(), secret);
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tiermem_control::NodeInfo;
-use tiermem_member::{Clock, DirectoryIdentity, Environment, NodeOptions};
-use tiermem_node::{NodeService, can_catch_up};
+use tiermem_member::{Clock, ClusterRecord, DirectoryIdentity, Environment, NodeOptions};
+use tiermem_node::{NodeService, can_catch_up, check_peer_versions};
 use tiermem_proto::BootId;
 use tiermem_storage::disk::DirectDisk;
 use tiermem_storage::index::{Index, LsmIndex};
@@ -90,6 +90,16 @@ impl Boot {
 }
 
 impl Host {
+    /// Makes the releases before format 6 refuse the directory. It must precede any other change of its files.
+    pub async fn upgrade_directory(&self) -> Result<(), ServerError> {
+        let convert_error = |cause| self.directory.convert_io_error(cause);
+        if self.directory.has_old_format().map_err(convert_error)? {
+            self.check_peer_versions().await?;
+            self.directory.forbid_rollback().map_err(convert_error)?;
+        }
+        Ok(())
+    }
+
     /// Starts the node from its stored metadata, or from none if that is corrupt.
     pub async fn start_boot(&self) -> Result<Boot, ServerError> {
         if self.directory.has_partial_metadata()? {
@@ -146,6 +156,22 @@ impl Host {
         })
     }
 
+    /// Fails if this node, whose data needs a conversion, has peers that still serve such data.
+    async fn check_peer_versions(&self) -> Result<(), StorageError> {
+        let mut addresses = [&self.list_stored_peers()[..], &self.options.seed_addresses].concat();
+        addresses.retain(|address| *address != self.options.info.peer_address);
+        let tasks = Tasks::default();
+        let result = check_peer_versions(&self.create_network(&tasks), &addresses).await;
+        tasks.stop();
+        result.map_err(StorageError::Fatal)
+    }
+
+    /// At a new address, this node may be a copy, which has no relation to the peers of its original.
+    fn list_stored_peers(&self) -> Vec<String> {
+        let addresses = self.directory.read_peer_addresses();
+        if addresses.contains(&self.options.info.peer_address) { addresses } else { Vec::new() }
+    }
+
     fn create_network(&self, tasks: &Tasks) -> Arc<dyn Network> {
         let (name, connector) = (&self.options.info.name, self.security.peer_connector.clone());
         Arc::new(Transport::<PeerProtocol>::new(name, connector, tasks))
@@ -170,26 +196,24 @@ impl Host {
         let (directory, index_tasks) = (self.directory.clone(), tasks.clone());
         let (metadata, disk) = run_blocking(move || {
             let index = Arc::new(LsmIndex::open(directory.get_index_path(), &index_tasks)?);
-            // A stopped task may keep the log, which must not keep the lock of the directory.
-            let weak_directory = Arc::downgrade(&directory);
-            let log_directory = LogDirectory::open(&directory.get_log_path(), move || {
-                weak_directory.upgrade().ok_or(std::io::ErrorKind::Other)?.forbid_rollback()
-            })?;
+            let log_directory = LogDirectory::open(&directory.get_log_path())?;
             let metadata = Arc::new(Metadata { index, log_directory, tasks: index_tasks });
             DirectDisk::open(&directory.get_segments_path()).map(|disk| (metadata, disk))
         })
         .await
         .inspect_err(|_| tasks.stop())?;
+        // The file `identity` is the same from cluster version 6 on.
+        if ClusterRecord::load(&*metadata.index.snapshot())?
+            .is_some_and(|record| record.map.check_conversion().is_err())
+        {
+            self.check_peer_versions().await?;
+        }
         let log = metadata.log_directory.recover_log(LogOptions::new(rand::random()));
         let log = Arc::new(log.await?);
 
         let name = &self.options.info.name;
-        let mut options = NodeOptions { boot: BootId(rand::random()), ..self.options.clone() };
-        let stored_addresses = self.directory.read_peer_addresses();
-        // At a new address, this node may be a copy, which must not join its original.
-        if stored_addresses.contains(&options.info.peer_address) {
-            options.stored_addresses = stored_addresses;
-        }
+        let (boot, stored_addresses) = (BootId(rand::random()), self.list_stored_peers());
+        let options = NodeOptions { boot, stored_addresses, ..self.options.clone() };
         let environment = Environment {
             clock: Arc::new(SystemClock),
             network: self.create_network(&tasks),

@@ -25,11 +25,10 @@ use tiermem_storage::disk::FileName;
 
 use crate::ServerError;
 
-const FORMAT_VERSION: &str = "4";
-/// Its files are valid in [`FORMAT_VERSION`] as they are.
-const PREVIOUS_FORMAT_VERSION: &str = "3";
-/// The Raft log may have files of cluster version 6. An older build prints this value when it refuses them.
-const FINALIZED_FORMAT_VERSION: &str = "6 (the upgrade was finalized, so start a newer build)";
+/// The releases before format 6 print this value when they refuse the directory.
+const FORMAT_VERSION: &str = "6 (the upgrade was finalized, so start a newer build)";
+/// Such a directory has a Raft log of format 5, and no other file that needs a conversion.
+const OLD_FORMAT_VERSIONS: [&str; 2] = ["3", "4"];
 const LOCK_FILE: &str = "lock";
 const IDENTITY_FILE: &str = "identity";
 const PEERS_FILE: &str = "peers";
@@ -111,15 +110,21 @@ impl DataDirectory {
         self.path.join(QUARANTINE)
     }
 
-    /// Makes a build without cluster version 6 refuse this directory. It would take the Raft log for empty.
+    /// Names this directory in the error of an operation on it.
+    pub fn convert_io_error(&self, cause: io::Error) -> ServerError {
+        ServerError::DirectoryIo { directory: self.path.clone(), cause }
+    }
+
+    /// Whether a release before format 6 would still accept this directory.
+    pub fn has_old_format(&self) -> io::Result<bool> {
+        let identity = fs::read(self.path.join(IDENTITY_FILE))?;
+        Ok(!identity.starts_with(format!("format_version={FORMAT_VERSION}").as_bytes()))
+    }
+
+    /// Makes the releases before format 6 refuse this directory. They would take a converted log for empty.
     pub fn forbid_rollback(&self) -> io::Result<()> {
-        let identity = format_identity(FINALIZED_FORMAT_VERSION, &self.node_name);
-        if fs::read(self.path.join(IDENTITY_FILE)).is_ok_and(|stored| stored == identity.as_bytes())
-        {
-            return Ok(());
-        }
         self.check_location()?;
-        self.replace_file(IDENTITY_FILE, &identity)
+        self.replace_file(IDENTITY_FILE, &format_identity(&self.node_name))
     }
 
     /// Reads the stored peer addresses. They are only hints, so an unreadable file has none.
@@ -159,7 +164,7 @@ impl DataDirectory {
     /// Stores `url`, unless the node has been a member with another one. With the wrong bucket, it
     /// would take every pack for lost, and upload packs that no other node finds.
     pub fn check_archive_url(&self, url: &str) -> Result<(), ServerError> {
-        let map_error = |cause| ServerError::DirectoryIo { directory: self.path.clone(), cause };
+        let map_error = |cause| self.convert_io_error(cause);
         match fs::read_to_string(self.path.join(ARCHIVE_URL_FILE)) {
             Ok(stored) if stored == url => Ok(()),
             Ok(stored) if !self.read_peer_addresses().is_empty() => {
@@ -187,8 +192,7 @@ impl DataDirectory {
             sync_directory(&self.path)?;
             self.prepare_subdirectories()
         };
-        quarantine()
-            .map_err(|cause| ServerError::DirectoryIo { directory: self.path.clone(), cause })?;
+        quarantine().map_err(|cause| self.convert_io_error(cause))?;
         Ok(self.get_quarantine_path())
     }
 
@@ -211,31 +215,20 @@ impl DataDirectory {
         };
         let identity = String::from_utf8_lossy(&identity);
         let get_field = |key| identity.lines().find_map(|line| line.strip_prefix(key));
+        let is_known =
+            |version| version == FORMAT_VERSION || OLD_FORMAT_VERSIONS.contains(&version);
         Ok(match (get_field("format_version="), get_field("node_name=")) {
-            (Some(FORMAT_VERSION | FINALIZED_FORMAT_VERSION), Some(name)) if name == node_name => {
-                None
-            }
-            (Some(PREVIOUS_FORMAT_VERSION), Some(name)) if name == node_name => {
-                // The previous release must refuse the directory before it holds any newer record.
-                self.replace_file(IDENTITY_FILE, &format_identity(FORMAT_VERSION, node_name))?;
-                None
-            }
-            (
-                Some(FORMAT_VERSION | PREVIOUS_FORMAT_VERSION | FINALIZED_FORMAT_VERSION),
-                Some(name),
-            ) => Some(format!("belongs to node {name:?}, but the node name is {node_name:?}")),
-            (Some(version), _)
-                if ![FORMAT_VERSION, FINALIZED_FORMAT_VERSION].contains(&version) =>
-            {
-                Some(format!(
-                    "has format version {version}, but this program supports versions \
-                 {PREVIOUS_FORMAT_VERSION}, {FORMAT_VERSION} and 6"
-                ))
+            (Some(version), _) if !is_known(version) => Some(format!(
+                "has format version {version}, but this program supports versions 3, 4 and 6"
+            )),
+            (Some(_), Some(name)) if name == node_name => None,
+            (Some(_), Some(name)) => {
+                Some(format!("belongs to node {name:?}, but the node name is {node_name:?}"))
             }
             _ => Some(format!(
                 "has a damaged file `{IDENTITY_FILE}`; if it is the directory of node \
                  {node_name:?}, restore its content {:?}",
-                format_identity(FORMAT_VERSION, node_name)
+                format_identity(node_name)
             )),
         })
     }
@@ -249,7 +242,7 @@ impl DataDirectory {
                 )));
             }
         }
-        self.replace_file(IDENTITY_FILE, &format_identity(FORMAT_VERSION, node_name))?;
+        self.replace_file(IDENTITY_FILE, &format_identity(node_name))?;
         self.path.parent().map_or(Ok(()), sync_directory)?;
         Ok(None)
     }
@@ -290,7 +283,7 @@ impl DataDirectory {
     /// Whether exactly one of the index and the log is empty, so that they do not belong together.
     pub fn has_partial_metadata(&self) -> Result<bool, ServerError> {
         let compare = || Ok(self.has_files(INDEX)? != self.has_files(LOG)?);
-        compare().map_err(|cause| ServerError::DirectoryIo { directory: self.path.clone(), cause })
+        compare().map_err(|cause| self.convert_io_error(cause))
     }
 
     /// Whether the directory has segments, or the quarantine of a member. Unreadable ones count.
@@ -317,8 +310,8 @@ impl DataDirectory {
     }
 }
 
-fn format_identity(version: &str, node_name: &str) -> String {
-    format!("format_version={version}\nnode_name={node_name}\n")
+fn format_identity(node_name: &str) -> String {
+    format!("format_version={FORMAT_VERSION}\nnode_name={node_name}\n")
 }
 
 fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

@@ -81,25 +81,24 @@ impl NodeServer {
         let archive = options.connect_archive(&security.peer_connector.resolver)?;
         let directory = Arc::new(DataDirectory::open(&options.data_directory, &options.name)?);
         directory.check_archive_url(options.config.archive.get_normalized_url())?;
-        let mut directory_identity =
-            directory_identity::read_directory_identity(&directory).map_err(|cause| {
-                ServerError::DirectoryIo { directory: options.data_directory.clone(), cause }
-            })?;
-        directory_identity.moved_from = options.moved_from.clone();
         let client_listener = bind_listener(options.listen_address, "client").await?;
         let peer_listener =
             Arc::new(bind_listener(options.get_peer_listen_address(), "peer").await?);
         let http_listener = bind_listener(options.get_http_listen_address(), "HTTP").await?;
-        let host = Host {
+        let mut host = Host {
             options: node_options,
             directory,
-            directory_identity,
+            directory_identity: Default::default(),
             peer_listener,
             archive,
             archive_service_count: options.list_archive_services().len(),
             security,
             workers,
         };
+        host.upgrade_directory().await?;
+        host.directory_identity = directory_identity::read_directory_identity(&host.directory)
+            .map_err(|cause| host.directory.convert_io_error(cause))?;
+        host.directory_identity.moved_from = options.moved_from.clone();
         let boot = host.start_boot().await?;
         let gateway = Arc::new(Gateway::new(
             boot.service.clone(),

@@ -7,7 +7,7 @@ use raft::eraftpb::Entry;
 use tiermem_proto::ShardId;
 
 use crate::index::{Index, LsmIndex};
-use crate::log::{EngineLog, LogWrite};
+use crate::log::{LogDirectory, LogOptions, LogStore, LogWrite};
 use crate::scheduler::Scheduler;
 use crate::{Result, StorageError, Tasks};
 
@@ -51,11 +51,6 @@ async fn assert_damage_is_found(
     assert!(scrub().await.unwrap() > 0);
 }
 
-async fn append(log: &EngineLog, index: u64, data: &[u8]) {
-    let entry = Entry { index, term: 1, data: Bytes::copy_from_slice(data), ..Entry::default() };
-    log.write(&[(ShardId(1), LogWrite::Append(vec![entry]))], false).await.unwrap();
-}
-
 #[tokio::test]
 async fn index_scrub_finds_damage_in_tables_and_the_manifest() {
     let (directory, scheduler) = (tempfile::tempdir().unwrap(), Scheduler::default());
@@ -78,29 +73,17 @@ async fn index_scrub_finds_damage_in_tables_and_the_manifest() {
 }
 
 #[tokio::test]
-async fn log_scrub_finds_a_flip_of_any_written_byte() {
-    let (directory, scheduler) = (tempfile::tempdir().unwrap(), Scheduler::default());
-    for index in [1, 2] {
-        let log = EngineLog::open(directory.path()).unwrap();
-        append(&log, index, MARKER).await;
-        let length = log.scrub(&scheduler).await.unwrap() as usize;
-        let path = find_file(directory.path(), MARKER).unwrap();
-        let rewrite_header_bytes = 69;
-        let offsets = 0..length - rewrite_header_bytes;
-        assert_damage_is_found(&path, offsets, async || log.scrub(&scheduler).await).await;
-    }
-}
-
-#[tokio::test]
 async fn scrubs_report_nothing_while_files_are_written_and_deleted() {
     let (directory, scheduler) = (tempfile::tempdir().unwrap(), Scheduler::default());
     let index = LsmIndex::open(directory.path().join("index"), &Tasks::default()).unwrap();
-    let interval = std::time::Duration::from_millis(1);
-    let log = EngineLog::open_with(&directory.path().join("log"), 8 << 10, interval).unwrap();
+    let log_directory = LogDirectory::open(&directory.path().join("log")).unwrap();
+    let log =
+        log_directory.recover_log(LogOptions { file_bytes: 8 << 10, nonce: 1 }).await.unwrap();
     let write = async {
         for number in 1..=600u64 {
-            append(&log, number, &[1; 2000]).await;
-            log.write(&[(ShardId(1), LogWrite::TruncateBefore(number))], false).await.unwrap();
+            let entry = Entry { index: number, data: vec![1; 2000].into(), ..Entry::default() };
+            let writes = [LogWrite::Append(vec![entry]), LogWrite::TruncateBefore(number)];
+            log.sync(log.append(writes.map(|write| (ShardId(1), write)).into())).await.unwrap();
             if number % 20 == 0 {
                 index.write(vec![(Bytes::from_static(b"key"), Some(number.to_string().into()))]);
                 index.flush().await.unwrap();
@@ -113,7 +96,7 @@ async fn scrubs_report_nothing_while_files_are_written_and_deleted() {
             log.scrub(&scheduler).await.unwrap();
         }
     };
-    tokio::select! { () = write => {}, () = scrub => {} }
+    tokio::select! { () = write => {}, () = scrub => {}, result = log.run_maintenance(&scheduler) => panic!("{result:?}"), }
 }
 
 #[tokio::test]
@@ -135,31 +118,4 @@ async fn index_purge_removes_deleted_rows_once_no_snapshot_uses_them() {
     let index = LsmIndex::open(directory.path(), &Tasks::default()).unwrap();
     assert_eq!(index.snapshot().get(SURVIVOR).unwrap().unwrap(), "kept");
     assert_eq!(index.snapshot().get(MARKER).unwrap(), None);
-}
-
-#[tokio::test]
-async fn log_purge_removes_discarded_entries_from_live_and_reusable_files() {
-    let directory = tempfile::tempdir().unwrap();
-    let interval = std::time::Duration::from_millis(1);
-    let open = || EngineLog::open_with(directory.path(), 8 << 10, interval).unwrap();
-    let mut log = open();
-    for round in 0..4 {
-        let last_index = (round + 1) * 100;
-        for index in last_index - 99..last_index {
-            append(&log, index, &MARKER.repeat(100)).await;
-        }
-        append(&log, last_index, SURVIVOR).await;
-        log.write(&[(ShardId(1), LogWrite::TruncateBefore(last_index))], true).await.unwrap();
-        if round % 2 == 1 {
-            drop(log);
-            log = open();
-        }
-        assert!(find_file(directory.path(), MARKER).is_some());
-        log.purge().await.unwrap();
-        assert_eq!(find_file(directory.path(), MARKER), None, "round {round}");
-        log.scrub(&Scheduler::default()).await.unwrap();
-        assert_eq!(log.load().unwrap()[&ShardId(1)].entries.len(), 1);
-    }
-    drop(log);
-    assert_eq!(open().load().unwrap()[&ShardId(1)].entries[0].data, SURVIVOR);
 }

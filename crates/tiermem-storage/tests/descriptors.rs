@@ -2,9 +2,6 @@
 //! whole process, so these tests have their own executable and run one at a time.
 
 use std::fs::File;
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +9,7 @@ use raft::eraftpb::Entry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tiermem_proto::ShardId;
 use tiermem_storage::index::{Direction, Index, LsmIndex};
-use tiermem_storage::log::{EngineLog, LogDirectory, LogOptions, LogStore, LogWrite};
+use tiermem_storage::log::{LogDirectory, LogOptions, LogStore, LogWrite};
 use tiermem_storage::scheduler::Scheduler;
 use tiermem_storage::{Result, StorageError, Tasks};
 use tokio::sync::Mutex;
@@ -101,34 +98,11 @@ fn index_opens_after_a_failed_flush() {
 }
 
 #[test]
-fn log_writes_resume_after_a_shortage() {
-    run_exclusively(async {
-        for free_count in 0..3 {
-            let directory = tempfile::tempdir().unwrap();
-            let log = EngineLog::open(&directory).unwrap();
-            // The first entry fills a file, so the second one needs a new file.
-            let entries = [(1, Bytes::from(vec![7; 16 << 20])), (2, Bytes::from("data"))]
-                .map(|(index, data)| Entry { index, term: 1, data, ..Entry::default() });
-            let append_entry = async |entry: &Entry| {
-                log.write(&[(ShardId(1), LogWrite::Append(vec![entry.clone()]))], true).await
-            };
-            append_entry(&entries[0]).await.unwrap();
-            run_during_shortage(free_count, async || append_entry(&entries[1]).await).await;
-            log.write(&[(ShardId(1), LogWrite::TruncateBefore(2))], true).await.unwrap();
-            run_during_shortage(free_count, async || log.purge().await).await;
-            drop(log);
-            let logs = EngineLog::open(&directory).unwrap().load().unwrap();
-            assert_eq!(logs[&ShardId(1)].entries, entries[1..]);
-        }
-    });
-}
-
-#[test]
-fn converted_log_needs_few_descriptors_and_resumes_after_a_shortage() {
+fn log_needs_few_descriptors_and_resumes_after_a_shortage() {
     run_exclusively(async {
         let (path, scheduler) = (tempfile::tempdir_in("/dev/shm").unwrap(), Scheduler::default());
         let options = LogOptions { file_bytes: 8 << 10, nonce: 1 };
-        let open_directory = || LogDirectory::open(path.path(), || Ok(())).unwrap();
+        let open_directory = || LogDirectory::open(path.path()).unwrap();
         let directory = open_directory();
         let log = directory.recover_log(options).await.unwrap();
         let data = Bytes::from(vec![7; 6 << 10]);
@@ -156,66 +130,4 @@ fn converted_log_needs_few_descriptors_and_resumes_after_a_shortage() {
         let logs = open_directory().recover_log(options).await.unwrap().load().unwrap();
         assert!(logs[&ShardId(1)].entries == entries);
     });
-}
-
-/// Leaves no descriptor free from the creation of the file `path` on. The engine then syncs that
-/// file, and opens its directory. Returns whether the file appeared before `is_finished` was set.
-fn exhaust_descriptors_after_creation(path: &Path, is_finished: &AtomicBool) -> bool {
-    while !path.exists() {
-        if is_finished.load(Ordering::Relaxed) {
-            return path.exists();
-        }
-    }
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
-    std::thread::sleep(Duration::from_millis(300));
-    setrlimit(Resource::Nofile, limit).unwrap();
-    true
-}
-
-#[test]
-fn log_survives_a_shortage_between_a_new_file_and_its_directory_sync() {
-    run_exclusively(async {
-        // An entry of 16 MiB fills a file, so the next append rotates it. Otherwise the purge does.
-        for (first_entry_bytes, extension) in
-            [(16 << 20, "raftlog"), (1, "raftlog"), (1, "rewrite")]
-        {
-            let directory = tempfile::tempdir().unwrap();
-            let log = EngineLog::open(&directory).unwrap();
-            let path = directory.path().join("0000000000000002").with_extension(extension);
-            let is_finished = Arc::new(AtomicBool::new(false));
-            let flag = is_finished.clone();
-            let thread =
-                std::thread::spawn(move || exhaust_descriptors_after_creation(&path, &flag));
-            let entries = [(1, first_entry_bytes), (2, 1), (3, 1)].map(|(index, length)| Entry {
-                index,
-                term: 1,
-                data: vec![7; length].into(),
-                ..Entry::default()
-            });
-            for entry in &entries {
-                let batch = [(ShardId(1), LogWrite::Append(vec![entry.clone()]))];
-                retry_while_full(async || log.write(&batch, true).await).await;
-                if entry.index == 2 && first_entry_bytes == 1 {
-                    retry_while_full(async || log.purge().await).await;
-                }
-            }
-            is_finished.store(true, Ordering::Relaxed);
-            assert!(thread.join().unwrap(), "the log has not created a second {extension} file");
-            assert_eq!(log.load().unwrap()[&ShardId(1)].entries, entries);
-            drop(log);
-            let logs = EngineLog::open(&directory).unwrap().load().unwrap();
-            assert_eq!(logs[&ShardId(1)].entries, entries);
-        }
-    });
-}
-
-async fn retry_while_full(operation: impl AsyncFn() -> Result<()>) {
-    for _ in 0..1000 {
-        match operation().await {
-            Err(StorageError::Full(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
-            result => return result.unwrap(),
-        }
-    }
-    panic!("the operation still fails with Full");
 }

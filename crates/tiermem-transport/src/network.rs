@@ -17,6 +17,8 @@ use crate::tcp::{Protocol, Transport, TransportError, TransportFailure};
 pub enum CallError {
     /// A process has answered at the address, but with other credentials, versions or protocol.
     Handshake(Error),
+    /// As `Handshake`, for a node that supports only older cluster versions.
+    OutdatedPeer(Error),
     /// The connection has failed in another way, or the recipient has returned this error.
     Other(Error),
 }
@@ -32,13 +34,17 @@ impl From<TransportError> for CallError {
         let error = Error::unavailable(cause.to_string());
         match cause.failure {
             TransportFailure::Handshake(_) => Self::Handshake(error),
+            TransportFailure::OutdatedPeer(_) => Self::OutdatedPeer(error),
             TransportFailure::Other(_) => Self::Other(error),
         }
     }
 }
 
 impl From<CallError> for Error {
-    fn from((CallError::Handshake(error) | CallError::Other(error)): CallError) -> Self {
+    fn from(cause: CallError) -> Self {
+        let (CallError::Handshake(error)
+        | CallError::OutdatedPeer(error)
+        | CallError::Other(error)) = cause;
         error
     }
 }

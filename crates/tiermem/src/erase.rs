@@ -9,7 +9,6 @@ use futures::TryStreamExt;
 use tiermem_client::{Client, format_boundary_warning};
 use tiermem_proto::GroupKey;
 use tiermem_proto::boundary::{decode_group_name, resolve_in_namespace};
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
 
 use crate::address::Address;
 use crate::connection::Connection;
@@ -89,11 +88,7 @@ impl EraseArguments {
 
 /// Fails if the cluster would refuse the erasure, which only an admin can request.
 async fn check_erasure_is_allowed(client: &Client) -> Result<()> {
-    let version = ClusterVersion(client.get_versions().await?.active_version);
-    ensure!(
-        version.supports(Feature::FOREIGN_WRITE_ERASURE),
-        "cluster version {version} cannot confirm an erasure; run `tiermem upgrade finalize`"
-    );
+    client.get_versions().await?;
     Ok(())
 }
 

@@ -8,7 +8,6 @@ command lines, while the new node-5 is being restarted.
 Expected: the restored cluster refuses the old nodes, returns every write that it has acknowledged, and
 becomes healthy.
 With --control, `upgrade finalize` follows the restore.
-With RESTORE_WITH_RELEASE=1, the released build restores, and a rolling upgrade without `finalize` follows.
 """
 
 import collections
@@ -66,20 +65,10 @@ def check_old_nodes(is_control: bool) -> bool:
         time.sleep(5)
         source.stop_nodes()
 
-        is_upgraded_later = os.environ.get("RESTORE_WITH_RELEASE") == "1"
-        if not is_upgraded_later:
-            select_binary(BINARY)
+        select_binary(BINARY)
         restored = deployment.start_empty_nodes(ports=[*source.ports[:3], 7500, 7504])
-        options = [] if is_upgraded_later else ["--archive-service-count", "1"]
-        restored.run_checked_command("restore", *options)
+        restored.run_checked_command("restore", "--archive-service-count", "1")
         restored.wait_until_healthy()
-        if is_upgraded_later:
-            select_binary(BINARY)
-            for index in range(5):
-                restored.nodes[index].process.terminate()
-                restored.nodes[index].process.wait()
-                restored.nodes[index].start()
-                restored.wait_until_healthy()
         if is_control:
             restored.run_checked_command("upgrade", "finalize")
         time.sleep(10)

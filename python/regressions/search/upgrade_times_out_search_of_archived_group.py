@@ -53,10 +53,8 @@ def check_archived_search(is_control: bool) -> bool:
 
         if not is_control:
             select_binary(BINARY)
-        for node in cluster.nodes:
-            node.stop(signal.SIGTERM)
-            node.start().wait_until_started()
-            cluster.wait_until_healthy()
+        cluster.restart_all_nodes(signal.SIGTERM)
+        cluster.wait_until_healthy()
         cluster.run_checked_command("upgrade", "finalize")
         time.sleep(3)
         return not any(try_search(group, "after finalize") for _ in range(ATTEMPT_COUNT))

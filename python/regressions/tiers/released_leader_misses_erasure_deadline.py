@@ -8,7 +8,7 @@ build drops each request to rewrite a pack of such a group.
 
 Expected: 100 s after the deletion, the archive does not have the value.
 
-With --control, all nodes are upgraded. The cluster version stays 5.
+With --control, all nodes are upgraded. The cluster version stays 7.
 """
 
 import os

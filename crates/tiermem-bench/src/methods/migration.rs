@@ -73,13 +73,7 @@ async fn run_attempt(shard: &LocalShard, epoch: Epoch) -> Result<bool> {
     let (policy, now) = (Policy::new(&Default::default()), AgingTime::default());
     let topology =
         Topology { eligible: HOLDERS.into(), retained: HOLDERS.into(), ..Topology::default() };
-    let context = Context {
-        policy: &policy,
-        topology: &topology,
-        pressure: Pressure::Low,
-        now,
-        cluster_version: Default::default(),
-    };
+    let context = Context { policy: &policy, topology: &topology, pressure: Pressure::Low, now };
     let (rows, record) = (shard.index.snapshot(), shard.get_group()?);
     let job = Job::plan_move(&*rows, &shard.group, &record, DurableTier::Archive, now)?;
     let mut attempt = Attempt::new(epoch, vec![job]);

@@ -22,8 +22,6 @@ const CORE_DELAY_TICKS: u64 = 40;
 
 #[derive(Default)]
 pub(super) struct CoreState {
-    is_allowed: bool,
-    is_allowed_while_joint: bool,
     /// The changes that this replica has proposed or received. Its log may not have them.
     changes: BTreeMap<LogPosition, Option<Core>>,
     /// The only active voters of this leader, and for how many ticks they have been.
@@ -54,17 +52,6 @@ impl CoreState {
 }
 
 impl Replica {
-    /// Lets this replica start a core as the leader. All members must support that.
-    pub fn allow_core(&mut self) {
-        self.core.is_allowed = true;
-    }
-
-    /// Lets this replica, as the leader, keep or start a core while it replaces a voter. All members must
-    /// support that.
-    pub fn allow_joint_core(&mut self) {
-        self.core.is_allowed_while_joint = true;
-    }
-
     /// The applied core, and then that of each unapplied entry in the log.
     pub(super) fn list_cores(&self) -> impl Iterator<Item = Option<Core>> {
         let unapplied = self.core.changes.iter().filter(|(LogPosition { term, index }, _)| {
@@ -98,14 +85,10 @@ impl Replica {
     /// Returns the change of the core that is due, or else `step` if the core permits it.
     pub(super) fn plan_core_step(&self, step: Option<Step>) -> Option<Step> {
         let membership = &self.applied.membership;
-        let is_swap = matches!(step, Some(Step::Propose(Change::EnterJoint { .. })));
-        let is_joint = !membership.outgoing_voters.is_empty();
         let propose_core = |core| Some(Step::Propose(Change::SetCore(core)));
         let Some(core) = membership.core else {
-            let may_start =
-                self.core.is_allowed && (self.core.is_allowed_while_joint || !is_joint && !is_swap);
             return match self.core.candidate {
-                Some((core, age_ticks)) if may_start && age_ticks >= CORE_DELAY_TICKS => {
+                Some((core, age_ticks)) if age_ticks >= CORE_DELAY_TICKS => {
                     propose_core(Some(core))
                 }
                 _ => step,
@@ -119,7 +102,6 @@ impl Replica {
             let index = self.compute_quorum_under([core], u64::MAX, |peer| peer.acknowledged);
             self.tick_count - tick < ELECTION_TICKS.start as u64 && index >= self.applied.index
         };
-        let blocks_swap = is_swap && !self.core.is_allowed_while_joint;
         // A new leader counts a voter with a stalled log as active for some seconds.
         let has_entry_of_term = |node| {
             node == self.options.node
@@ -127,13 +109,13 @@ impl Replica {
         };
         let is_spare = |node| self.is_member_active(node) && has_entry_of_term(node);
         let is_obsolete = is_core_obsolete(membership, core, is_spare);
-        if (blocks_swap || is_obsolete) && has_quorum_under(None) {
+        if is_obsolete && has_quorum_under(None) {
             return propose_core(None);
         }
         match (step, replace_outgoing_voter(membership, core)) {
             (_, Some(next)) if has_quorum_under(Some(next)) => propose_core(Some(next)),
             (Some(Step::Propose(Change::LeaveJoint)), Some(_)) => None,
-            _ => step.filter(|_| !blocks_swap),
+            _ => step,
         }
     }
 }

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{Error, FileId, GroupKey, KeyRange, Result, SegmentId, ShardId};
+use tiermem_proto::{FileId, GroupKey, KeyRange, Result, SegmentId, ShardId};
 use tiermem_shard::Command;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{DirectoryEntry, StorageError};
@@ -130,8 +129,6 @@ pub(super) async fn erase_segments(
 ) -> Result<Result<()>> {
     store.erasure.set_activity("searches its segments");
     store.write_backs.wait_for_completion().await;
-    let version = store.member.get_map().extension.cluster_version;
-    let supports_local_rewrite = version.supports(Feature::FORMER_MEMBER_ERASURE);
     let (mut scan, mut former_result) = (SegmentScan::default(), Ok(()));
     // The compactor may replace the last segment of such a shard between the listing and the read.
     let (map, left_shards) = (store.member.get_map(), list_left_shards(store).into_iter());
@@ -139,7 +136,7 @@ pub(super) async fn erase_segments(
         .extend(left_shards.filter_map(|id| Some((id, map.shards.get(&id)?.range.clone()))));
     drop(map);
     scan.add_new_segments(store, deletions).await?;
-    if supports_local_rewrite && !scan.former_shards.is_empty() {
+    if !scan.former_shards.is_empty() {
         former_result = former_shards::wait_for_deletions(store, &scan.former_shards).await;
         // A rewrite for the compactor or an earlier pass may have copied deleted payloads until now.
         scan.add_new_segments(store, deletions).await?;
@@ -147,7 +144,7 @@ pub(super) async fn erase_segments(
     let mut remaining = scan.pending_segments;
     let mut confirmation_time = None;
     // A request for an unaffected segment would duplicate its payloads of the local shards.
-    if supports_local_rewrite && has_shard_without_space(store, &scan.former_shards).await {
+    if has_shard_without_space(store, &scan.former_shards).await {
         remove_unaffected_segments(store, deletions, &mut remaining).await;
     }
     while !remaining.is_empty() {
@@ -171,15 +168,10 @@ pub(super) async fn erase_segments(
                     if let Err(error) = report_torn_segment(store, *segment).await {
                         tracing::debug!(?segment, %error, "cannot report a damaged segment");
                     }
-                    if supports_local_rewrite {
-                        request_damaged_rewrite(store, *segment).await;
-                    }
+                    request_damaged_rewrite(store, *segment).await;
                 }
                 state.request_time = Some(Instant::now());
             }
-        }
-        if lacks_space && !supports_local_rewrite {
-            return Err(Error::unavailable("the cluster version has changed during the pass"));
         }
         if lacks_space && is_retry_due(confirmation_time) {
             remove_unaffected_segments(store, deletions, &mut remaining).await;
@@ -283,9 +275,8 @@ async fn compact_segment(
     allows_local_rewrite: bool,
 ) -> Result<bool> {
     let file = FileId::Segment(segment);
-    let version = store.member.get_map().extension.cluster_version;
     match store.segments.read_directory(segment, PRIORITY).await {
-        Ok(entries) if version.supports(Feature::FORMER_MEMBER_ERASURE) => {
+        Ok(entries) => {
             let is_draining = !store.member.get_map().is_up(store.member.id);
             let send_request = async |request: Compact| {
                 let shard = request.shard;
@@ -299,7 +290,6 @@ async fn compact_segment(
             }
             return Ok(join_all(calls).await.contains(&true));
         }
-        Ok(entries) => request_compaction(store, file, entries).await,
         Err(StorageError::NotFound(_)) => {}
         // Repair finds the groups in a file without its directory.
         Err(StorageError::Corrupt(_) | StorageError::Unreadable(_)) => {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, Result};
 use tiermem_replica::SCAN_TIMEOUT;
 use tiermem_shard::query;
@@ -39,13 +38,9 @@ pub async fn rewrite_trimmed_payloads(
 ) -> Result<bool> {
     let (mut local_lists, mut cold_lists) = (Vec::new(), Vec::new());
     for rows in snapshots {
-        let version = store.member.check_index(query::get_shard_extension(&rows))?.cluster_version;
-        let active_version = store.member.get_map().extension.cluster_version;
-        if version.max(active_version).supports(Feature::TRIMMED_PAYLOAD_REPLACEMENT) {
-            let [local_traces, cold_traces] = list_traces(store, &rows).await?;
-            local_lists.extend((!local_traces.is_empty()).then_some(local_traces));
-            cold_lists.extend((!cold_traces.is_empty()).then_some(cold_traces));
-        }
+        let [local_traces, cold_traces] = list_traces(store, &rows).await?;
+        local_lists.extend((!local_traces.is_empty()).then_some(local_traces));
+        cold_lists.extend((!cold_traces.is_empty()).then_some(cold_traces));
     }
     let mut result = Ok(false);
     rotate_randomly(store, &mut local_lists);

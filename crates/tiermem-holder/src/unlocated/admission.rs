@@ -4,8 +4,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tiermem_proto::codec::version::Feature;
-use tiermem_proto::fault::is_emulating_inline_commits;
 use tiermem_proto::{NodeId, Result};
 use tiermem_replica::Shard;
 use tiermem_shard::{LOCAL_COPY_COUNT, query};
@@ -94,9 +92,7 @@ impl PayloadStore {
             member.check_index(query::get_shard_extension(&shard.take_snapshot().rows))?;
         let mut holders = self.sort_voters(shard);
         holders.truncate(LOCAL_COPY_COUNT);
-        let is_supported = applied.cluster_version.supports(Feature::ATTACHED_PAYLOADS)
-            || is_emulating_inline_commits();
-        if !is_supported || !holders.contains(&member.id) {
+        if !holders.contains(&member.id) {
             return Ok(None);
         }
         // A hedge or a change of members brings an attachment to any member, whose log would take it.

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Location, PayloadId, Result};
 use tiermem_replica::{AttachedCopy, Shard};
 use tiermem_shard::{Command, PayloadLocations, UnlocatedPayload, create_lost_location};
@@ -35,13 +34,6 @@ impl UnreadablePayloads {
         shard: &Shard,
         payloads: Vec<UnlocatedPayload>,
     ) -> Result<()> {
-        if !store
-            .member
-            .check_index(shard.get_cluster_version())?
-            .supports(Feature::UNREADABLE_LOCATIONS)
-        {
-            return Ok(());
-        }
         let mut located = Vec::new();
         for UnlocatedPayload { group, slot, record, .. } in payloads {
             let results = store.fetch_payloads(&[(&group, &record)], Priority::Repair).await;

@@ -179,7 +179,6 @@ impl BootIdentity {
         &mut self,
         ownership: &ArchiveOwnership,
         has_leader_decision: bool,
-        stores_generations: bool,
     ) -> FlushPlan {
         let state = DurableState {
             generation: ownership.lineage.position.generation,
@@ -191,10 +190,7 @@ impl BootIdentity {
             || has_leader_decision && state.generation == self.initial_generation;
         let first_served_generation =
             self.first_served_generation.or(may_serve.then_some(state.generation));
-        let generations_row = match stores_generations {
-            true => self.served_generations.update_row(first_served_generation),
-            false => None,
-        };
+        let generations_row = self.served_generations.update_row(first_served_generation);
         FlushPlan {
             generations_row,
             needs_flush: state != self.flushed,

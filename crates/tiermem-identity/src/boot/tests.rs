@@ -63,7 +63,7 @@ fn run_events(change: Change, events: &[Event]) -> (BootIdentity, ArchiveOwnersh
             Apply(command) => ownership.apply(command.clone()),
             LeaderDecision => drop(boot.record_leader_decision()),
             Flush | FailedFlush => {
-                let plan = boot.plan_flush(&ownership, boot.has_leader_decision(), true);
+                let plan = boot.plan_flush(&ownership, boot.has_leader_decision());
                 if matches!(event, Flush) {
                     boot.complete_flush(plan);
                 }

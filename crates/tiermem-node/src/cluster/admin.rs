@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tiermem_control::{ClusterMap, Command, OutageCommand};
 use tiermem_member::create_unconfirmed_error;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ErrorKind, Result, api};
 use tiermem_replica::{submit, submit_and_broadcast};
 
@@ -38,12 +37,6 @@ pub(crate) async fn drain(node: &Arc<Node>, name: &str) -> Result<()> {
 
 pub(crate) async fn plan_stop(node: &Arc<Node>, request: &api::PlanStopRequest) -> Result<()> {
     let (map, duration) = (node.member.get_map(), Duration::from_micros(request.duration_us));
-    if !map.extension.cluster_version.supports(Feature::PLANNED_REPAIRS) {
-        return Err(Error::invalid_argument(format!(
-            "cluster version {} cannot defer repairs; run `tiermem upgrade finalize` first",
-            map.extension.cluster_version
-        )));
-    }
     if duration > MAX_STOP_DURATION {
         return Err(Error::invalid_argument(format!(
             "the duration {duration:?} of a planned stop exceeds {MAX_STOP_DURATION:?}"

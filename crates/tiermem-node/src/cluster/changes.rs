@@ -3,7 +3,6 @@
 use futures::future::join_all;
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{AccessCommand, ClusterMap, Command, NodeState};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ErrorKind, Result, api};
 use tiermem_replica::{broadcast_map, submit, submit_with_permit};
 
@@ -54,9 +53,7 @@ async fn submit_change_with_permit(
     request_id: Option<api::RequestId>,
     permit: impl Send,
 ) -> Result<ClusterMap> {
-    let has_request_log =
-        node.member.get_map().extension.cluster_version.supports(Feature::CONTROL_REQUEST_LOG);
-    let command = match request_id.filter(|_| has_request_log) {
+    let command = match request_id {
         Some(id) => {
             check_issue_time(node, id)?;
             Command::ApplyOnce(id.into(), Box::new(command))
@@ -98,7 +95,6 @@ impl NodeService {
         permit: impl Send,
     ) -> Result<ClusterMap> {
         let node = self.get_node()?;
-        command.check_version(node.member.get_map().extension.cluster_version)?;
         submit_change_with_permit(node, Command::Access(command), request_id, permit).await
     }
 

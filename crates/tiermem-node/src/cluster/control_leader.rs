@@ -11,7 +11,6 @@ use tiermem_control::{
     Outages, SHARDS_PER_NODE, ShardReport,
 };
 use tiermem_member::MAX_STORED_TIME_LEAD;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_replica::Shard;
 use tokio::time::Instant;
@@ -174,9 +173,7 @@ impl ControlLeader {
         let new_times_us = BTreeMap::from_iter(unrecorded.filter_map(|id| {
             Some((*id, time_us?.saturating_sub(measure_inactivity(*id).as_micros() as u64)))
         }));
-        if !new_times_us.is_empty()
-            && map.extension.cluster_version.supports(Feature::OUTAGE_START_TIMES)
-        {
+        if !new_times_us.is_empty() {
             commands.push(Command::Outage(OutageCommand::RecordStartTimes(new_times_us)));
         }
         commands
@@ -206,7 +203,7 @@ impl ControlLeader {
                 }
             }
         }
-        if registrations.len() > 1 && map.extension.cluster_version.supports(Feature::LARGE_MAPS) {
+        if registrations.len() > 1 {
             commands.push(Command::RegisterNodes(registrations));
         } else {
             commands.extend(registrations.into_iter().map(Command::Register));

@@ -1,7 +1,7 @@
 //! `node declare-lost`, which needs no quorum of the control group.
 //!
-//! Invariant: at cluster version 5, a node learns of a lost node only together with commit floors
-//! that are no older than the declaration.
+//! Invariant: a node learns of a lost node only together with commit floors that
+//! are no older than the declaration.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,6 @@ use tiermem_control::{
 use tiermem_member::{Member, PreparedLoss};
 use tiermem_proto::api::DeclareLostRequest;
 use tiermem_proto::codec::Extension;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
@@ -42,15 +41,6 @@ pub(crate) struct RunningDeclarations {
     pub(super) requests: Mutex<BTreeMap<u64, (BTreeSet<NodeId>, Instant)>>,
     /// Held while this node coordinates the two phases of an accepted loss.
     pub(super) commit_lock: tokio::sync::Mutex<()>,
-}
-
-/// Tells a node of lost nodes at cluster version 4.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct DeclareLost(LostNodes);
-
-impl PeerCall for DeclareLost {
-    const NAME: &str = "DeclareLost";
-    type Reply = ();
 }
 
 /// Gives a node the declarations that the control group may not have recorded.
@@ -145,9 +135,6 @@ impl PreparationReport {
 
 pub(super) fn register_calls(node: &Arc<Node>) {
     let (member, calls) = (&node.member, &node.member.calls);
-    calls.register(member, |member, DeclareLost(lost)| async move {
-        Ok(member.cluster.add_lost_nodes(lost).await?)
-    });
     calls.register(member, |member, call: MergeDeclarations| async move {
         call.apply_to(&member).await
     });
@@ -191,8 +178,6 @@ pub(super) async fn adopt_lost_nodes(node: &Node, peer: NodeId, lost: LostNodes)
     let is_dropped = |id| map.extension.resume_term > 0 && !map.nodes.contains_key(id);
     if lost.iter().all(|(id, accepted)| known.get(id) >= Some(accepted) || is_dropped(id)) {
         Ok(())
-    } else if !map.extension.cluster_version.supports(Feature::PREPARED_LOSSES) {
-        Ok(node.member.cluster.add_lost_nodes(lost).await?)
     } else {
         fetch_declarations(node, peer).await
     }
@@ -270,7 +255,7 @@ pub(crate) async fn declare_lost(node: &Arc<Node>, command: &DeclareLostRequest)
     if result.is_err() {
         let withdrawal = PrepareDeclaration { nodes: BTreeSet::new(), ..request };
         call_peers(node, reports.keys(), &withdrawal).await;
-    } else if map.extension.cluster_version.supports(Feature::JOIN_MARKERS) {
+    } else {
         let lost_names = names.into_iter().cloned().collect();
         node.member.tasks.spawn(delete_join_markers(node.clone(), lost_names));
     }
@@ -342,7 +327,7 @@ async fn execute_declaration(
         .map(|(peer, (replicas, attachments))| ((peer, replicas), (peer, attachments)))
         .unzip();
     reach_failpoint(node.member.id, "Declaration.after_reports").await;
-    let mut declared = LostNodes::clone(&cluster.get_lost_nodes());
+    let declared = LostNodes::clone(&cluster.get_lost_nodes());
     lost.extend(declared.keys());
     let mut map = cluster.get_map_with_lost_nodes();
     if let Some(name) = unknown_names.iter().find(|name| map.find_node(name).is_some()) {
@@ -383,10 +368,8 @@ async fn execute_declaration(
     }
     if accept_data_loss && floors.0.values().any(|floor| floor.is_resuming) {
         // `plan_floors` has required the answers of the nodes in the map.
-        if map.extension.cluster_version.supports(Feature::CLAIM_EXTENSIONS) {
-            let names = listing.as_ref().map(|listing| listing.names.clone());
-            check_unknown_nodes(&earlier_map, names, unknown_names)?;
-        }
+        let names = listing.as_ref().map(|listing| listing.names.clone());
+        check_unknown_nodes(&earlier_map, names, unknown_names)?;
         if !assume_no_other_quorum {
             require_complete_listing(node, &earlier_map, listing.as_ref())?;
         }
@@ -400,13 +383,6 @@ async fn execute_declaration(
         && let Some(name) = unknown_names.first()
     {
         map.resolve_node(name)?;
-    }
-    if !map.extension.cluster_version.supports(Feature::PREPARED_LOSSES) {
-        declared.extend(named.iter().map(|id| (*id, accept_data_loss)));
-        cluster.add_lost_nodes(declared.clone()).await?;
-        let survivors = Vec::from_iter(map.nodes.keys().filter(|id| !declared.contains_key(id)));
-        call_peers(node, survivors, &DeclareLost(declared)).await;
-        return Ok(());
     }
     let (mut previous_terms, mut survivors) = (BTreeMap::new(), BTreeSet::<NodeId>::new());
     for (id, floor) in floors.0.iter() {

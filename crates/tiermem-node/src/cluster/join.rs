@@ -13,7 +13,7 @@ use tiermem_control::{ClusterMap, ClusterPolicy, Founder, NodeInfo, NodeState};
 use tiermem_member::ClusterRecord;
 use tiermem_member::node_rows::{GENESIS_KEY, encode_row, load_row};
 use tiermem_proto::codec::Extension;
-use tiermem_proto::codec::version::{Feature, get_supported_versions};
+use tiermem_proto::codec::version::{ClusterVersion, check_readable, get_supported_versions};
 use tiermem_proto::{Error, NodeId, Result};
 use tiermem_replica::{Genesis, create_initial_rows};
 use tiermem_storage::StorageError;
@@ -25,6 +25,7 @@ use super::foreign_directory::ReportForeignNode;
 use super::refresh::read_committed_map;
 use super::seeds::{create_undecided_error, is_in_other_copy};
 use super::unknown_nodes::{ReadCommittedMap, StopLostNode, register_new_node};
+use super::versions::advise_full_stop;
 use crate::node::Node;
 use crate::service::NodeService;
 use crate::startup::start_subsystems;
@@ -55,6 +56,22 @@ pub(crate) struct Description {
     pub wall_time_us: u64,
     pub versions: tiermem_proto::codec::version::VersionRange,
     pub extension: Extension<DescriptionExtension>,
+}
+
+impl Description {
+    /// Fails if the node at `address` serves at a cluster version that this build would convert.
+    pub(super) fn check_served_version(&self, address: &str) -> Result<(), String> {
+        let min = ClusterVersion::MIN_SERVED;
+        match self.map.as_ref().map(|map| map.extension.cluster_version) {
+            Some(version) if version < min && self.versions.min < min => {
+                let name = &self.identity.info.name;
+                Err(advise_full_stop(&format!(
+                    "node {name:?} at {address} serves at cluster version {version}"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -196,6 +213,7 @@ impl NodeService {
     ) -> Result<()> {
         if let Some(map) = &description.map {
             check_cluster_version(map).map_err(Error::invalid_argument)?;
+            description.check_served_version(seed).map_err(Error::invalid_argument)?;
             self.check_archive_url(&description)?;
             if self.resume_restore(map).await? {
                 return Ok(());
@@ -247,9 +265,7 @@ impl NodeService {
         self.describe_earlier_files().map(Error::invalid_argument).map_or(Ok(()), Err)?;
         let id = NodeId(position as u32 + 1);
         let mut rows = create_initial_rows(id, &genesis);
-        if genesis.map.extension.cluster_version.supports(Feature::STORED_GENESIS) {
-            rows.push(encode_row(GENESIS_KEY, &genesis));
-        }
+        rows.push(encode_row(GENESIS_KEY, &genesis));
         let record = ClusterRecord::new(id, genesis.map.clone());
         if *self.genesis.get_or_init(|| genesis.clone()) != genesis {
             return Err(create_membership_error(&self.options.info.name, &genesis.map));
@@ -352,7 +368,7 @@ pub(crate) fn describe_founders(descriptions: &[Description]) -> Founders {
 }
 
 fn check_cluster_version(map: &ClusterMap) -> Result<(), String> {
-    get_supported_versions().check_active(map.extension.cluster_version)
+    check_readable(map.extension.cluster_version)
 }
 
 pub(crate) fn create_membership_error(name: &str, map: &ClusterMap) -> Error {

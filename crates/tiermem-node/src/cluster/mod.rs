@@ -43,6 +43,7 @@ pub(crate) use policy::PolicyVotes;
 pub use refresh::refresh_map;
 pub use stored_files::can_catch_up;
 pub(crate) use stored_files::can_catch_up_with_cores;
+pub use versions::check_peer_versions;
 
 /// Serves the membership calls of other nodes, and starts the tasks that follow the control group.
 pub(crate) fn start(node: &Arc<Node>, options: &NodeOptions) {

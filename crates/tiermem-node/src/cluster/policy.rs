@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use tiermem_config::{Config, PolicyValues, UNSET_VALUE};
 use tiermem_control::{ClusterPolicy, Command, PolicyCommand};
 use tiermem_member::{Warning, Warnings};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId, api};
 use tiermem_transport::PeerCall;
 use tokio::time::Instant;
@@ -250,11 +249,7 @@ impl NodeService {
             let map = node.member.get_map();
             let policy = map.extension.policy.clone();
             check_contradictions(policy.clone(), command.clone(), request)?;
-            let version = map.extension.cluster_version;
-            let change = match version.supports(Feature::CONDITIONAL_POLICY_CHANGES) {
-                true => Command::ChangePolicyIf(policy.into(), command.clone()),
-                false => Command::Policy(command.clone()),
-            };
+            let change = Command::ChangePolicyIf(policy.into(), command.clone());
             match submit_change(node, change, request_id).await {
                 Err(error) if error.kind() == ErrorKind::Conflict && Instant::now() < deadline => {
                     tokio::time::sleep(CONFLICT_RETRY_INTERVAL).await

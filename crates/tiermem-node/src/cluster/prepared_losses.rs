@@ -12,7 +12,6 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tiermem_control::ClusterMap;
 use tiermem_member::{PreparedLoss, Warning};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result};
 use tiermem_transport::PeerCall;
@@ -152,12 +151,9 @@ async fn abort_loss(node: &Node, loss: &PreparedLoss, cause: &str) -> Error {
     let replies = join_all(Vec::from_iter(loss.participants.iter().map(abort_on))).await;
     if replies.iter().any(Result::is_err) {
         // This node may fail before it reaches another one. Without the marker, its return is needed.
-        let map = node.member.get_map();
-        if map.extension.cluster_version.supports(Feature::ABORT_MARKERS) {
-            let write =
-                node.store.packs.write_abort_marker(map.compute_identity(), loss.request_id);
-            let _ = tokio::time::timeout(MARKER_TIMEOUT, write).await;
-        }
+        let identity = node.member.get_map().compute_identity();
+        let write = node.store.packs.write_abort_marker(identity, loss.request_id);
+        let _ = tokio::time::timeout(MARKER_TIMEOUT, write).await;
         return create_unknown_outcome_error(cause);
     }
     Error::invalid_argument(format!(

@@ -9,7 +9,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{Command, TenantDeletionStep};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Result, ShardId};
 use tiermem_replica::submit_and_broadcast;
@@ -38,13 +37,6 @@ pub(super) fn register_calls(node: &Node) {
         &node.member,
         |member, shard, call: FenceTenant| async move {
             let FenceTenant { tenant, map_version } = call.clone();
-            let extension = query::get_shard_extension(&shard.take_snapshot().rows);
-            if !member.check_index(extension)?.cluster_version.supports(Feature::TENANT_FENCES) {
-                return Err(Error::unavailable(format!(
-                    "shard {} is still being upgraded",
-                    shard.id
-                )));
-            }
             shard.propose(&tiermem_shard::Command::FenceTenant { tenant, map_version }).await?;
             let rows = shard.take_snapshot().rows;
             let page = query::list_all_namespaces(&rows, &call.tenant, "", "", usize::MAX);
@@ -58,11 +50,6 @@ impl NodeService {
     /// a namespace. No concurrent write is both acknowledged and deleted.
     pub async fn delete_empty_tenant(&self, name: &str, incarnation: u64) -> Result<bool> {
         let node = self.get_node()?;
-        if !node.member.get_map().extension.cluster_version.supports(Feature::TENANT_SEALS) {
-            return Err(Error::invalid_argument(
-                "a deletion without --recursive needs cluster version 5; run `tiermem upgrade finalize`",
-            ));
-        }
         let step = TenantDeletionStep::Seal { name: name.to_owned(), incarnation };
         let map = submit_and_broadcast(&node.replicas, Command::TenantDeletion(step)).await?;
         reach_failpoint(node.member.id, "TenantDeletion.after_seal").await;

@@ -72,16 +72,10 @@ pub(super) async fn register_new_node(node: &Node, info: NodeInfo) -> Result<Clu
     // A marker without a control quorum would make an accepted loss wait for a node that cannot join.
     let map = read_committed_map(node).await;
     let map = map.ok_or_else(|| Error::unavailable("the control group has no leader"))?;
-    let has_markers = map.extension.cluster_version.supports(Feature::JOIN_MARKERS);
-    if has_markers && map.find_node(&info.name).is_none() {
+    if map.find_node(&info.name).is_none() {
         publish_join(node, &map, &info.name).await?;
     }
-    let map = submit(&node.replicas, Command::Register(info)).await?;
-    if !has_markers && map.extension.cluster_version.supports(Feature::CLAIM_EXTENSIONS) {
-        // Until the upgrade is finalized, only the claim can list the node.
-        let _ = tokio::time::timeout(ARCHIVE_TIMEOUT, node.migrator.ownership.update_claim()).await;
-    }
-    Ok(map)
+    submit(&node.replicas, Command::Register(info)).await
 }
 
 /// Writes the join marker of `node_name`. A cluster must not depend on an archive that is not durable,
@@ -184,8 +178,9 @@ pub(super) fn require_complete_listing(
 ) -> Result<()> {
     let cause = match listing {
         Some(listing) if listing.is_from_leader => return Ok(()),
+        // The command may be needed before the control group can convert its state.
         _ if !map.extension.cluster_version.supports(Feature::JOIN_MARKERS) => {
-            "records no joins before `tiermem upgrade finalize`"
+            "records no joins before cluster version 6"
         }
         None => "does not answer",
         Some(listing) if listing.claim_ids.is_empty() => "has no claim of this cluster",

@@ -3,23 +3,26 @@
 //! The control log activates a version first, on the operator's command. Each shard leader then
 //! copies it into the log of its shard, so all replicas change their behavior at the same entry. A
 //! build that is too old stops before it applies that entry or stores that map.
+//!
+//! State below [`ClusterVersion::MIN_SERVED`] needs no command: the leader of each Raft group activates
+//! that version with its first proposal. See `journal/design/served-versions.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, NodeState, ReplicaReports};
-use tiermem_proto::codec::version::{
-    ClusterVersion, Feature, VersionRange, get_supported_versions,
-};
-use tiermem_proto::{Error, NodeId, Result, api};
-use tiermem_replica::submit_and_broadcast;
+use tiermem_proto::codec::version::{ClusterVersion, VersionRange, get_supported_versions};
+use tiermem_proto::{Error, NodeId, Result, ShardId, api};
+use tiermem_replica::{Shard, submit_and_broadcast};
 use tiermem_shard::Command;
 use tiermem_storage::StorageError;
-use tiermem_transport::{CALL_TIMEOUT, PeerCall};
+use tiermem_transport::{CALL_TIMEOUT, CallError, Network, PeerCall};
 
 use super::declarations::{call_peers, collect_replica_reports};
+use super::join::Describe;
 use crate::node::Node;
 use crate::service::NodeService;
 
@@ -52,7 +55,7 @@ fn report_versions(node: &Node) -> Result<VersionReport> {
     let active = node.member.get_map().extension.cluster_version;
     let mut applied = active;
     for shard in node.replicas.list_data_shards() {
-        applied = applied.min(node.member.check_index(shard.get_cluster_version())?);
+        applied = applied.min(node.member.check_index(shard.get_applied_version())?);
     }
     Ok(VersionReport { supported: get_supported_versions(), active, applied })
 }
@@ -71,15 +74,56 @@ pub(super) async fn run_activations(node: Arc<Node>) {
         }
         let active = node.member.get_map().extension.cluster_version;
         for shard in node.replicas.list_shards() {
-            if shard.is_leading()
-                && (node.member.check_index(shard.get_cluster_version()))
-                    .is_ok_and(|version| version < active)
-                && let Err(error) = shard.propose(&Command::ActivateVersion(active)).await
+            if shard.get_leader() == Some(node.member.id)
+                && let Err(error) = activate_version(&node, &shard, active).await
             {
                 tracing::debug!(shard = %shard.id, %error, "cannot activate the cluster version");
             }
         }
     }
+}
+
+/// Raises the led `shard` to the `active` version of the map, and at least to the oldest served one.
+async fn activate_version(node: &Node, shard: &Shard, active: ClusterVersion) -> Result<()> {
+    let version = active.max(ClusterVersion::MIN_SERVED);
+    if shard.id == ShardId::CONTROL {
+        if active < version {
+            let command = tiermem_control::Command::ActivateVersion(version);
+            submit_and_broadcast(&node.replicas, command).await?;
+        }
+    } else if node.member.check_index(shard.get_applied_version())? < version {
+        shard.propose(&Command::ActivateVersion(version)).await?;
+    }
+    Ok(())
+}
+
+/// Adds the remedy to the `cause` for which this build cannot run beside another node.
+pub(super) fn advise_full_stop(cause: &str) -> String {
+    format!(
+        "{cause}, and a rolling upgrade needs cluster version {}; stop all nodes, and then start them \
+         with this build, which converts their data",
+        ClusterVersion::MIN_SERVED
+    )
+}
+
+/// Fails if a node at one of `addresses` serves at a cluster version that this build would convert. A node
+/// with such data calls it before it changes any file.
+pub async fn check_peer_versions(
+    network: &Arc<dyn Network>,
+    addresses: &[String],
+) -> Result<(), String> {
+    let check_peer = async |address: &String| match network
+        .probe_address(address, &Describe, CALL_TIMEOUT)
+        .await
+    {
+        Ok(description) => description.check_served_version(address),
+        Err(CallError::OutdatedPeer(error)) => Err(advise_full_stop(&format!(
+            "a node of an older release is running ({})",
+            error.message
+        ))),
+        Err(_) => Ok(()),
+    };
+    join_all(Vec::from_iter(addresses.iter().map(check_peer))).await.into_iter().collect()
 }
 
 /// Whether `id` is draining and unused. Such a node stays in the map after it has stopped.
@@ -102,29 +146,12 @@ fn is_unused(map: &ClusterMap, reports: &ReplicaReports, id: NodeId) -> bool {
     })
 }
 
-/// Fails while a shard depends on a loss that was accepted at cluster version 4, which no commit
-/// floor records.
-fn check_accepted_losses(map: &ClusterMap, reports: &ReplicaReports) -> Result<()> {
-    let unreplaced = map.nodes.iter().find(|(id, node)| {
-        node.state == NodeState::Lost { accept_data_loss: true } && !is_unused(map, reports, **id)
-    });
-    match unreplaced.filter(|_| !map.extension.cluster_version.supports(Feature::COMMIT_FLOORS)) {
-        None => Ok(()),
-        Some((_, node)) => Err(Error::invalid_argument(format!(
-            "cannot activate a cluster version until the lost node {:?} is replaced; join other \
-             nodes, and wait until the cluster is healthy",
-            node.info.name
-        ))),
-    }
-}
-
 /// Returns the newest version that any of `nodes` supports, if all that are not drained support it.
 fn select_version(
     mut nodes: Vec<api::NodeVersions>,
     map: &ClusterMap,
     replicas: &ReplicaReports,
 ) -> Result<ClusterVersion> {
-    check_accepted_losses(map, replicas)?;
     nodes.retain(|node| !map.find_node(&node.name).is_some_and(|id| is_drained(map, replicas, id)));
     let version = ClusterVersion(nodes.iter().map(|node| node.max_version).max().unwrap_or(0));
     let describe_obstacle = |node: &api::NodeVersions| {
@@ -161,13 +188,8 @@ impl NodeService {
         let fetch_report =
             |id| async move { (id, node.member.call(id, GetVersions, CALL_TIMEOUT).await) };
         let reports = stream::iter(ids).map(fetch_report).buffered(MAX_CONCURRENT_CALLS);
-        let needs_reports = |state| {
-            state == NodeState::Draining
-                || state == NodeState::Lost { accept_data_loss: true }
-                    && !map.extension.cluster_version.supports(Feature::COMMIT_FLOORS)
-        };
         let replicas = async {
-            match map.nodes.values().any(|record| needs_reports(record.state)) {
+            match map.nodes.values().any(|record| record.state == NodeState::Draining) {
                 true => collect_replica_reports(node).await,
                 false => ReplicaReports::new(),
             }
@@ -194,25 +216,19 @@ impl NodeService {
         Ok((api::ClusterVersions { active_version: active.0, nodes }, replicas))
     }
 
-    /// Describes the nodes that have a shard of cluster version 4, and fails if the map has that version.
-    /// Such a shard records the writes of discarded histories as deleted only at its activation, so an
-    /// erasure that started earlier would not wait for them.
+    /// Describes the nodes that have not converted all their shards. A shard of cluster version 4 records the
+    /// writes of discarded histories as deleted only then, so an earlier erasure would not wait for them.
     pub(crate) async fn list_activations_before_erasure(&self) -> Result<Vec<String>> {
         let (node, map) = (self.get_node()?, self.get_map()?);
-        if !map.extension.cluster_version.supports(Feature::FOREIGN_WRITE_ERASURE) {
-            return Err(Error::invalid_argument(
-                "cluster version 4 cannot confirm the erasure of writes that an accepted loss or a \
-                 copy of the cluster has left in the archive; run `tiermem upgrade finalize` first",
-            ));
-        }
+        map.check_conversion()?;
         let lost = node.member.cluster.get_lost_nodes();
         let peers = Vec::from_iter(map.nodes.keys().filter(|id| !lost.contains_key(id)));
         let mut reports = call_peers(node, peers, &GetVersions).await;
-        reports.retain(|(_, report)| !report.applied.supports(Feature::FOREIGN_WRITE_ERASURE));
-        let describe_node = |(id, _): &(NodeId, _)| {
+        reports.retain(|(_, report)| report.applied < ClusterVersion::MIN_SERVED);
+        let describe_node = |(id, report): &(NodeId, VersionReport)| {
             format!(
-                "node {} has a shard that is still at cluster version 4",
-                map.nodes[id].info.name
+                "node {} has a shard that is still at cluster version {}",
+                map.nodes[id].info.name, report.applied
             )
         };
         Ok(reports.iter().map(describe_node).collect())
@@ -235,7 +251,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn activation_waits_for_the_replacement_of_draining_and_lost_nodes() {
+    fn activation_waits_for_the_replacement_of_a_draining_node() {
         let names = Vec::from_iter((1..=6).map(|number| format!("node-{number}")));
         let founders = Vec::from_iter(names.iter().cloned().map(|name| Founder {
             info: NodeInfo { name, ..NodeInfo::default() },
@@ -243,7 +259,7 @@ mod tests {
         }));
         let mut map = ClusterMap::create(Default::default(), &founders, 1, 0, 1.0).unwrap();
         let nodes = Vec::from_iter(names.into_iter().map(|name| api::NodeVersions {
-            max_version: if name == "node-1" { 4 } else { 5 },
+            max_version: if name == "node-1" { 7 } else { 8 },
             name,
             reachable: true,
             ..Default::default()
@@ -253,18 +269,12 @@ mod tests {
         let changes = map.shards.keys().map(|id| (*id, ShardChange::FinishMoves)).collect();
         map.apply(tiermem_control::Command::ChangeShards { map_version: map.version, changes })
             .unwrap();
-        assert_eq!(select_version(nodes.clone(), &map, &[].into()).unwrap(), ClusterVersion::V5);
+        assert_eq!(select_version(nodes.clone(), &map, &[].into()).unwrap(), ClusterVersion::V8);
         // No move of the map names the target of a redirected move either.
         let mut replica =
             tiermem_control::ReplicaSummary { applied: (1, 1).into(), ..Default::default() };
         replica.holders.insert(NodeId(1), false);
         let replicas = [(NodeId(2), [(tiermem_proto::ShardId(1), replica)].into())].into();
-        assert!(select_version(nodes.clone(), &map, &replicas).is_err());
-        map.apply(tiermem_control::Command::DeclareLost {
-            node: NodeId(3),
-            accept_data_loss: true,
-        })
-        .unwrap();
-        assert!(select_version(nodes, &map, &[].into()).unwrap_err().message.contains("node-3"));
+        assert!(select_version(nodes, &map, &replicas).is_err());
     }
 }

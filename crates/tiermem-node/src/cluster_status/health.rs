@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_consensus::VOTER_COUNT;
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
+use tiermem_control::ClusterMap;
 use tiermem_member::{START_HOLD_CODE, Warning};
 use tiermem_proto::ShardId;
 use tiermem_proto::api::{ClusterStatus, HealthCondition, NodeStatus, ReplicaStatus};
@@ -95,6 +96,13 @@ impl Problem {
 
 fn create_problem(code: &'static str, cause: &str, remedy: &str) -> HealthCondition {
     Warning::new(code, cause, remedy).mark_unhealthy().into()
+}
+
+/// The problem of a cluster that has not converted the data of an older release.
+pub(super) fn describe_conversion(map: &ClusterMap) -> Option<HealthCondition> {
+    let remedy = "for nodes that will never return, run `tiermem node declare-lost`; repeat it also \
+                  if their loss was accepted at cluster version 4";
+    map.check_conversion().err().map(|error| create_problem("converting", &error.message, remedy))
 }
 
 /// Returns a status in which only the fields about health are set. `shards` has the replicas of

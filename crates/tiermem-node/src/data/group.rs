@@ -147,6 +147,7 @@ pub(crate) async fn list_namespaces(
     if shard == ShardId::CONTROL {
         return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
     }
+    node.member.get_map().check_conversion()?;
     let rows = node.replicas.get_led_shard(shard)?.take_linearizable_snapshot().await?.rows;
     let _permit = admit_query(node, tenant, limit).await?;
     let (end, map) =

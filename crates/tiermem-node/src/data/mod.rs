@@ -10,7 +10,6 @@ mod overrides;
 mod read;
 mod relay;
 mod subtask;
-mod ttl_start;
 mod upload;
 mod write;
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
@@ -55,14 +54,11 @@ pub(crate) async fn set_overrides(
     let key = scope.convert_request_id(id, &prefix);
     let mut guard = scope.create_guard(ContentDigest::of_override_change(request));
     let shard_version = node.member.check_index(shard.get_cluster_version())?;
-    let checks_in_apply = shard_version.supports(Feature::OVERRIDE_GUARDS);
-    guard.group_version = request.if_version.filter(|_| checks_in_apply);
-    if checks_in_apply && request.group.is_none() && request.ttl_us.is_some() {
+    guard.group_version = request.if_version;
+    if request.group.is_none() && request.ttl_us.is_some() {
         guard.restore_id = node.member.get_map().get_restore_id();
     }
-    if shard_version.supports(Feature::LATE_COMMIT_FENCES) {
-        guard.call_id = request.call_id;
-    }
+    guard.call_id = request.call_id;
     let change = OverrideChange {
         request: key,
         address: address.clone(),
@@ -74,10 +70,6 @@ pub(crate) async fn set_overrides(
     let ttl_time = node.member.get_ttl_start_time().await?;
     let command = Command::SetOverridesAt { change, guard: guard.into(), ttl_time };
     let propose = async {
-        if !checks_in_apply {
-            let check = address.check_version(&shard.take_snapshot().rows, request.if_version);
-            node.member.check_index(check)??;
-        }
         if let Some(quota) = CommitQuota::find(node, tenant)
             && sets_value
             && request.group.is_none()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_admission::{Stage, begin_stage};
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api, limits};
 use tiermem_replica::Shard;
@@ -135,9 +135,7 @@ pub(crate) async fn delete_namespace(
     let id = resolve_request_id(node, &shard, request.request_id)?;
     let version = node.member.check_index(shard.get_cluster_version())?;
     let mut guard = scope.create_guard(ContentDigest::of_namespace_deletion(&request.namespace));
-    if version.supports(Feature::LATE_COMMIT_FENCES) {
-        guard.call_id = request.call_id;
-    }
+    guard.call_id = request.call_id;
     let command = Command::DeleteNamespace {
         request: scope.convert_request_id(id, &prefix),
         tenant: tenant.to_owned(),

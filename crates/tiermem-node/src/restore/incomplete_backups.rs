@@ -7,14 +7,12 @@ use std::collections::BTreeSet;
 
 use tiermem_backup::restore::{DamagedRows, Founders, RestorePlan, create_plan};
 use tiermem_proto::api::{IncompleteBackupPolicy, RestoreRequest};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, PackId, Result, ShardId};
 
 use crate::NodeService;
 
-/// Fails unless `founders` can apply the `incomplete_backups` of `request`.
-pub(super) fn validate_policy(request: &RestoreRequest, founders: &Founders) -> Result<()> {
-    let has_reports = founders.cluster_version.supports(Feature::INCOMPLETE_BACKUP_REPORTS);
+/// Fails unless the `incomplete_backups` of `request` suits its other fields.
+pub(super) fn validate_policy(request: &RestoreRequest) -> Result<()> {
     let cause = match IncompleteBackupPolicy::try_from(request.incomplete_backups) {
         Err(_) => "has an unknown value",
         Ok(IncompleteBackupPolicy::Unspecified)
@@ -23,10 +21,6 @@ pub(super) fn validate_policy(request: &RestoreRequest, founders: &Founders) -> 
             return Ok(());
         }
         Ok(_) if !request.accept_data_loss => "needs accept_data_loss",
-        Ok(policy) if policy != IncompleteBackupPolicy::Keep && !has_reports => {
-            "must be `keep` until all nodes are upgraded, because an older one does not check its \
-             backups; upgrade them, or add `--incomplete-backups keep`"
-        }
         Ok(_) => return Ok(()),
     };
     Err(Error::invalid_argument(format!("incomplete_backups {cause}")))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::boundary::{decode_group_name, resolve_in_namespace};
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::FIRST_GROUP_NAME;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result};
@@ -18,16 +18,7 @@ use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use crate::node::Node;
 
-/// Applies a command with a request ID. Only cluster versions below 6 send it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Write(Box<Command>);
-
-impl PeerCall for Write {
-    const NAME: &str = "Write";
-    type Reply = WriteOutcome;
-}
-
-/// As [`Write`], unless the token `token_id` has been revoked.
+/// Applies a command with a request ID, unless the token `token_id` has been revoked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct WriteWithToken {
     token_id: Option<u64>,
@@ -63,9 +54,6 @@ impl PeerCall for DeleteTenant {
 
 pub(super) fn register_calls(node: &Arc<Node>) {
     let replicas = &node.replicas;
-    replicas.register_owner_call(node, |node, shard, Write(command)| async move {
-        node.serve_write(&shard, &command, None).await
-    });
     replicas.register_owner_call(node, |node, shard, call: WriteWithToken| async move {
         node.serve_write(&shard, &decode_entry(&call.entry)?, call.token_id).await
     });
@@ -178,15 +166,14 @@ impl Node {
         let is_scan = matches!(command, Command::SetOverridesAt { .. });
         let timeout = if is_scan { SCAN_TIMEOUT } else { CALL_TIMEOUT };
         let map = self.member.get_map();
-        let version = map.extension.cluster_version;
+        let version = map.extension.cluster_version.max(ClusterVersion::MIN_SERVED);
         check_entry_version(command, version)?;
         let reply = match map.access.check_token(token_id) {
             Err(denial) => Err(denial),
-            Ok(()) if version.supports(Feature::FORWARDED_WRITE_TOKENS) => {
+            Ok(()) => {
                 let entry = encode_entry(command, version).into();
                 self.replicas.call_owner(key, WriteWithToken { token_id, entry }, timeout).await
             }
-            Ok(()) => self.replicas.call_owner(key, Write(command.clone().into()), timeout).await,
         };
         let reply = reply.map_err(|error| Error::new(ErrorKind::OutcomeUnknown, error.message))?;
         Ok((reply.result, reply.end))
@@ -209,7 +196,6 @@ impl Node {
         let outcome = self.propose_with_token(shard, entry, attachment, token_id).await?;
         let group = match command {
             Command::Commit(commit) if has_copies => &commit.group,
-            Command::RaiseTtlStart { group, .. } => group,
             _ => return Ok(outcome),
         };
         match &outcome {

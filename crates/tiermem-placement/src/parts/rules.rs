@@ -7,7 +7,6 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{AgingTime, codec};
 use tiermem_shard::parts::PayloadExtension;
 use tiermem_shard::{GroupRecord, ObjectKind, PayloadRecord, Requirement, Target, TargetScope};
@@ -277,9 +276,7 @@ impl<'a> PartRules<'a> {
         let check_time = now + self.context.policy.get_part_granularity(None);
         let awaits_faster_archive =
             state.target.is_some_and(|target| target.get_latency() > Policy::DEFAULT_ARCHIVE_P99);
-        let is_suspendable = self.context.cluster_version.supports(Feature::INFINITE_DUE_TIMES)
-            && state.target.is_none()
-            && !payload.is_cold();
+        let is_suspendable = state.target.is_none() && !payload.is_cold();
         match self.get_rule(payload) {
             Rule::Local(_) | Rule::Unchanged if is_suspendable => {
                 state.due_time.map(|_| SUSPENDED_DUE_TIME)

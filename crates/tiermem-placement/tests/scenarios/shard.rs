@@ -11,7 +11,6 @@ use tiermem_placement::{
     Action, Attempt, Context, CopyReport, CopyTask, Decision, Job, JobOutcome, Policy,
     evaluate_group, plan_touch,
 };
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{
     AgingTime, BootId, Epoch, FileId, GroupKey, KeyRange, Location, Member, Membership, NodeId,
     PackId, PayloadId, SegmentId, ShardId,
@@ -32,7 +31,6 @@ pub struct TestShard {
     pub now: AgingTime,
     /// The kind of new objects.
     pub object_kind: ObjectKind,
-    pub cluster_version: ClusterVersion,
     /// Whether commits are imports.
     pub is_importing: bool,
     pub is_archive_down: bool,
@@ -63,7 +61,6 @@ impl TestShard {
             pressure: Pressure::Low,
             now: AgingTime(1 << 50),
             object_kind: ObjectKind::State,
-            cluster_version: ClusterVersion::V5,
             is_importing: false,
             is_archive_down: false,
             uploaded_bytes: 0,
@@ -81,7 +78,6 @@ impl TestShard {
             topology: &self.topology,
             pressure: self.pressure,
             now: self.now,
-            cluster_version: self.cluster_version,
         }
     }
 

@@ -13,8 +13,8 @@ pub use super::feature::Feature;
 /// after its newest one, which differs in nothing else. It is for tests of rolling upgrades.
 pub const NEXT_VERSION_VARIABLE: &str = "TIERMEM_DEBUG_NEXT_VERSION";
 
-/// The versions that this build implements.
-const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 8);
+/// The versions at which this build serves. It converts older state to the first of them.
+const BUILD_VERSIONS: VersionRange = VersionRange::new(7, 8);
 
 /// A cluster version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,6 +29,10 @@ impl ClusterVersion {
     pub const V7: Self = Self(7);
     /// Version 8.
     pub const V8: Self = Self(8);
+
+    /// The oldest version at which this build serves. The leader of a Raft group with older state
+    /// activates it before any other proposal.
+    pub const MIN_SERVED: Self = BUILD_VERSIONS.min;
 
     /// Whether the rows, commands and messages of `feature` may be written at this version.
     pub fn supports(self, feature: Feature) -> bool {
@@ -75,15 +79,14 @@ impl VersionRange {
         self.min <= other.max && other.min <= self.max
     }
 
-    /// Fails with the cause and the remedy if a build with this range cannot run at `active`.
-    pub fn check_active(self, active: ClusterVersion) -> Result<(), String> {
-        let remedy = match active {
-            _ if self.contains(active) => return Ok(()),
-            _ if active > self.max => "the upgrade was finalized, so start a newer build",
-            _ => "finalize the upgrade to each release in between first",
-        };
+    /// Fails if state at `version` may have fields or commands that a build with this range would ignore.
+    pub fn check_readable(self, version: ClusterVersion) -> Result<(), String> {
+        if version <= self.max {
+            return Ok(());
+        }
         Err(format!(
-            "cluster version {active} is active, but this build supports version {self}; {remedy}"
+            "cluster version {version} is active, but this build supports version {self}; the upgrade \
+             was finalized, so start a newer build"
         ))
     }
 }
@@ -105,11 +108,9 @@ pub fn get_supported_versions() -> VersionRange {
     VersionRange::new(BUILD_VERSIONS.min.0, BUILD_VERSIONS.max.0 + extra_count)
 }
 
-/// Fails if state at `version` may have fields or commands that this build would ignore. A replica
-/// may lag behind its cluster, so an older version is no error.
+/// As [`VersionRange::check_readable`], for this process.
 pub fn check_readable(version: ClusterVersion) -> Result<(), String> {
-    let supported = get_supported_versions();
-    supported.check_active(version.max(supported.min))
+    get_supported_versions().check_readable(version)
 }
 
 #[cfg(test)]
@@ -117,12 +118,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn build_runs_only_within_its_range() {
-        let check = |active| VersionRange::new(5, 6).check_active(ClusterVersion(active));
-        assert!(check(4).unwrap_err().contains("each release in between"));
-        assert_eq!((check(5), check(6)), (Ok(()), Ok(())));
-        assert!(
-            check(7).unwrap_err().contains("supports version 5 to 6; the upgrade was finalized")
-        );
+    fn only_a_newer_version_is_unreadable() {
+        let max = get_supported_versions().max;
+        assert_eq!([ClusterVersion::default(), max].map(check_readable), [Ok(()), Ok(())]);
+        let message = check_readable(ClusterVersion(max.0 + 1)).unwrap_err();
+        assert!(message.contains("the upgrade was finalized"), "{message}");
     }
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use tiermem_consensus::{Entry, has_attachment};
 use tiermem_member::node_rows::{PIN_CHECKPOINT_KEY, encode_row, load_row};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{FileId, Location, PayloadId, ShardId};
 use tiermem_shard::{Commit, Slot, scan_unlocated_payloads};
@@ -49,11 +48,9 @@ pub(super) async fn enable_pin_checkpoints(host: &ReplicaHost) -> Result<()> {
 
 /// Stores the first checkpoint in the background, so that the first commit does not wait for it.
 pub(crate) fn start_pin_checkpoints(host: &Arc<ReplicaHost>) {
-    if host.member.get_map().extension.cluster_version.supports(Feature::ATTACHED_PAYLOADS) {
-        let task_host = host.clone();
-        // After a failure, the next write of an attachment repeats it.
-        host.member.tasks.spawn(async move { drop(enable_pin_checkpoints(&task_host).await) });
-    }
+    let task_host = host.clone();
+    // After a failure, the next write of an attachment repeats it.
+    host.member.tasks.spawn(async move { drop(enable_pin_checkpoints(&task_host).await) });
 }
 
 /// Shortens the next boot. The row becomes durable with the next flush of the index.

@@ -182,7 +182,7 @@ impl HostedReplica {
             }
         }
         self.observe_term(host);
-        self.publish();
+        self.publish(host);
         for (reply, outcome) in self.replies.drain(..) {
             let _ = reply.send(outcome);
         }

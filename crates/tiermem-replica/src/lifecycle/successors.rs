@@ -8,7 +8,6 @@
 
 use bytes::Bytes;
 use tiermem_consensus::{AppliedState, Tombstone};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_shard::query;
 use tiermem_storage::Result;
@@ -131,7 +130,6 @@ impl Lifecycle<'_> {
                 // A map with the floor of `tombstone` has each earlier split, or its request.
                 let floor = map.extension.commit_floors.get_floor(id);
                 let may_lack_child = id != ShardId::CONTROL
-                    && map.extension.cluster_version.supports(Feature::COMMIT_FLOORS)
                     && tombstone.index > 0
                     && (floor.position < tombstone.get_position()
                         || map.split_requests.contains_key(&id));

@@ -19,7 +19,7 @@ pub(super) const RANGES: [(&str, u64); 4] =
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Point {
     pub node_count: u64,
-    /// The members of the cluster in the interval; absent before `Feature::HISTORY_MEMBER_COUNTS`.
+    /// The members of the cluster in the interval; absent in a point from before cluster version 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub member_count: Option<u64>,
     /// The time that `counters` covers, summed over the nodes.

@@ -24,7 +24,6 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tiermem_control::NodeState;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, Result};
 
 use self::history::{History, SAMPLE_INTERVAL_SECONDS};
@@ -97,13 +96,12 @@ impl Monitor {
         }
     }
 
-    /// The nodes that have a share in the totals of the cluster, if the history may store them.
+    /// The nodes that have a share in the totals of the cluster.
     fn count_members(&self) -> Option<u64> {
         let map = self.gateway.get_service().ok()?.get_map().ok()?;
         let states = map.nodes.values().map(|node| node.state);
         let members = states.filter(|state| matches!(state, NodeState::Up | NodeState::Down));
-        let is_supported = map.extension.cluster_version.supports(Feature::HISTORY_MEMBER_COUNTS);
-        is_supported.then(|| members.count() as u64)
+        Some(members.count() as u64)
     }
 
     /// Without the stored history, a restart would remove this node's share from past points.

@@ -261,10 +261,6 @@ impl MemoryDisk {
             .filter(|data| data.len() == size as usize)
     }
 
-    pub(crate) fn is_out_of_space(&self) -> bool {
-        self.state.lock().is_out_of_space
-    }
-
     pub(crate) async fn simulate_latency(&self) {
         let latency = {
             let state = &mut *self.state.lock();

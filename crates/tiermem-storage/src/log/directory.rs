@@ -1,6 +1,5 @@
 //! The log in a directory of the file system.
 
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,28 +9,25 @@ use super::{DiskLog, LogOptions};
 use crate::Result;
 use crate::disk::DirectDisk;
 
-/// The files of a [`DiskLog`] in both formats. Dropping it closes them.
+/// The files of a [`DiskLog`]. Dropping it closes them.
 pub struct LogDirectory {
     disk: Arc<DirectDisk>,
-    format_5_log: Arc<EngineDirectory>,
+    format_5_log: EngineDirectory,
 }
 
 impl LogDirectory {
-    /// Opens or creates the directory `path`, and blocks. `forbid_rollback` must make older builds refuse
-    /// the node directory. It is called before the log gets files that they cannot read, and may block.
-    pub fn open(
-        path: &Path,
-        forbid_rollback: impl Fn() -> io::Result<()> + Send + Sync + 'static,
-    ) -> Result<Self> {
+    /// Opens or creates the directory `path`, and blocks.
+    pub fn open(path: &Path) -> Result<Self> {
         Ok(Self {
             disk: Arc::new(DirectDisk::open_for_log(path).map_err(classify_write_error)?),
-            format_5_log: Arc::new(EngineDirectory::new(path.to_owned(), forbid_rollback)),
+            format_5_log: EngineDirectory::new(path.to_owned()),
         })
     }
 
-    /// Recovers the log. It may be called once.
+    /// Recovers the log. It may be called once. It converts a log of format 5, so the releases of that format
+    /// must refuse the node directory before.
     pub async fn recover_log(&self, options: LogOptions) -> Result<DiskLog> {
-        DiskLog::open(self.disk.clone(), self.format_5_log.clone(), options).await
+        DiskLog::open(self.disk.clone(), &self.format_5_log, options).await
     }
 
     /// Blocks until nothing changes the files. Later writes of the log fail.

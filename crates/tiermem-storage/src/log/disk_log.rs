@@ -42,7 +42,6 @@ impl LogOptions {
 /// The [`LogStore`] on a [`Disk`].
 pub struct DiskLog {
     pub(super) disk: Arc<dyn Disk>,
-    pub(super) format_5_log: Arc<dyn Format5Log>,
     pub(super) file_bytes: u64,
     /// It is locked before `state`.
     writes: Mutex<VecDeque<RunningWrite>>,
@@ -69,26 +68,23 @@ struct RunningWrite {
 type Completion = Shared<BoxFuture<'static, Result<()>>>;
 
 impl RunningWrite {
-    /// The log of format 5 takes one write at a time. If the sync of a new file length fails, Linux reports
-    /// that to only one of the concurrent syncs, which must be that of the earliest frame.
+    /// If the sync of a new file length fails, Linux reports that to only one of the concurrent syncs,
+    /// which must be that of the earliest frame.
     fn is_exclusive(&self) -> bool {
-        self.frame.format_5_batch.is_some()
-            || self.frame.file_write.as_ref().is_some_and(|write| write.extends_file)
+        self.frame.file_write.extends_file
     }
 }
 
 impl DiskLog {
-    /// Recovers the log, and changes none of its files on `disk`. If they do not hold a converted log, it
-    /// opens `format_5_log`, and writes there until [`LogStore::run_maintenance`] is called.
+    /// Recovers the log on `disk`. If that has none, it creates one, with the content of `format_5_log`.
     pub(super) async fn open(
         disk: Arc<dyn Disk>,
-        format_5_log: Arc<dyn Format5Log>,
+        format_5_log: &dyn Format5Log,
         options: LogOptions,
     ) -> Result<Self> {
-        let state = recover_state(&*disk, &*format_5_log, options.nonce).await?;
-        Ok(Self {
+        let state = recover_state(&*disk, format_5_log, options.nonce).await?;
+        let log = Self {
             disk,
-            format_5_log,
             file_bytes: options.file_bytes,
             writes: Mutex::default(),
             state: Mutex::new(state),
@@ -98,7 +94,9 @@ impl DiskLog {
             marker_lock: Default::default(),
             file_change: Notify::new(),
             durable_records: Notify::new(),
-        })
+        };
+        log.convert_format(format_5_log).await?;
+        Ok(log)
     }
 
     /// Syncs all appended batches with a new frame, which releases the files without live records.
@@ -113,7 +111,7 @@ impl DiskLog {
         while let Some(RunningWrite { frame, .. }) =
             writes.pop_front_if(|write| write.completion.peek() == Some(&Ok(())))
         {
-            let is_new_file = frame.file_write.as_ref().is_some_and(|write| write.offset == 0);
+            let is_new_file = frame.file_write.offset == 0;
             if is_new_file || frame.header.first_file_number > state.durable.first_file_number {
                 self.file_change.notify_waiters();
             }
@@ -152,37 +150,28 @@ impl DiskLog {
 
     /// The first poll of the result submits the write.
     fn start_write(&self, frame: Arc<FrameWrite>) -> RunningWrite {
-        let completion = write_frame(self.disk.clone(), self.format_5_log.clone(), frame.clone());
+        let completion = write_frame(self.disk.clone(), frame.clone());
         RunningWrite { frame, completion: completion.boxed().shared() }
     }
 }
 
-/// It can be repeated after `Full`, because only its last step is not idempotent.
-async fn write_frame(
-    disk: Arc<dyn Disk>,
-    format_5_log: Arc<dyn Format5Log>,
-    frame: Arc<FrameWrite>,
-) -> Result<()> {
-    if let Some(write) = &frame.file_write {
-        let (name, buffers) = (FileName::Log(write.file_number), write.buffers.to_vec());
-        let result = if is_planted(Bug::SkippedLogSync) {
-            disk.write(name, write.offset, buffers, Durability::Deferred).await
-        } else if write.extends_file {
-            disk.write(name, write.offset, buffers, Durability::Synced).await
-        } else {
-            disk.overwrite(name, write.offset, buffers).await
-        };
-        result.map_err(|error| match error {
-            StorageError::Full(cause) => StorageError::Full(format!(
-                "tier nvme is full: the device of Raft log {name} has no space: {cause}"
-            )),
-            error => classify_write_error(error),
-        })?;
-    }
-    match &frame.format_5_batch {
-        Some(batch) => format_5_log.write(batch).await,
-        None => Ok(()),
-    }
+/// It can be repeated after `Full`.
+async fn write_frame(disk: Arc<dyn Disk>, frame: Arc<FrameWrite>) -> Result<()> {
+    let write = &frame.file_write;
+    let (name, buffers) = (FileName::Log(write.file_number), write.buffers.to_vec());
+    let result = if is_planted(Bug::SkippedLogSync) {
+        disk.write(name, write.offset, buffers, Durability::Deferred).await
+    } else if write.extends_file {
+        disk.write(name, write.offset, buffers, Durability::Synced).await
+    } else {
+        disk.overwrite(name, write.offset, buffers).await
+    };
+    result.map_err(|error| match error {
+        StorageError::Full(cause) => StorageError::Full(format!(
+            "tier nvme is full: the device of Raft log {name} has no space: {cause}"
+        )),
+        error => classify_write_error(error),
+    })
 }
 
 /// Callers repeat an operation after `Full`, and a lack of descriptors or memory is as transient.
@@ -227,7 +216,6 @@ impl LogStore for DiskLog {
     }
 
     async fn run_maintenance(&self, scheduler: &Scheduler) -> Result<()> {
-        self.convert_format(scheduler).await?;
         tokio::try_join!(
             self.run_file_pool(scheduler),
             self.run_rewrites(scheduler),
@@ -248,8 +236,6 @@ impl LogStore for DiskLog {
     fn disk_bytes(&self) -> u64 {
         let state = self.state.lock();
         let files = state.files.iter().chain(&state.prepared_files);
-        let (bytes, is_converted) = (files.map(|file| file.length).sum(), state.is_converted());
-        drop(state);
-        if is_converted { bytes } else { bytes + self.format_5_log.disk_bytes() }
+        files.map(|file| file.length).sum()
     }
 }

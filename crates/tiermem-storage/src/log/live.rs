@@ -50,15 +50,12 @@ impl FileUsage {
 pub(super) struct RecordOutput<'a> {
     /// The frame in `buffer` will be written to this file or a later one.
     pub file_number: u64,
-    /// `None` while only the log of format 5 is written.
-    pub buffer: Option<&'a mut Vec<u8>>,
+    pub buffer: &'a mut Vec<u8>,
 }
 
 impl RecordOutput<'_> {
     fn add_record(&mut self, record: &Record) {
-        if let Some(buffer) = &mut self.buffer {
-            codec::append_encoding(record, buffer);
-        }
+        codec::append_encoding(record, self.buffer);
     }
 }
 

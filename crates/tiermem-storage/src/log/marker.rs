@@ -2,7 +2,7 @@
 //!
 //! A frame proves that earlier ones were durable. The marker proves it for the last frames, and after the
 //! loss of a whole file. It is only a lower bound, so an invalid one is ignored. It exists only once the log
-//! has been converted.
+//! has a complete chain.
 
 use std::time::Duration;
 
@@ -31,13 +31,7 @@ impl DiskLog {
     /// Records the durable position, so that the next start takes no damage before it for a torn write.
     pub async fn update_marker(&self) -> Result<()> {
         let _guard = self.marker_lock.lock().await;
-        let (name, number) = (FileName::LogMarker, {
-            let state = self.state.lock();
-            if !state.is_converted() {
-                return Ok(());
-            }
-            state.durable.number
-        });
+        let (name, number) = (FileName::LogMarker, self.state.lock().durable.number);
         let buffers = vec![encode_marker(number).into()];
         match self.disk.overwrite(name, 0, buffers.clone()).await {
             Err(StorageError::NotFound(_)) => {

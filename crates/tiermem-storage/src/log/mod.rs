@@ -4,6 +4,7 @@
 //! writes: a caller of [`LogStore::sync`] submits all batches that have been appended. See
 //! `journal/design/raft-log.md`.
 
+mod conversion;
 mod directory;
 mod disk_log;
 mod files;
@@ -26,7 +27,6 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 pub use directory::LogDirectory;
 pub use disk_log::{DiskLog, LogOptions};
-pub use format_5::EngineLog;
 use raft::eraftpb::{Entry, HardState};
 pub use simulated::SimulatedLog;
 use tiermem_proto::ShardId;
@@ -85,8 +85,8 @@ pub trait LogStore: Send + Sync {
     /// The highest position that is durable.
     fn get_durable_position(&self) -> LogPosition;
 
-    /// Converts a log of format 5, which an older build then cannot open. Afterward it prepares, rewrites
-    /// and deletes files at the rate of `scheduler`. It returns only with an error that must stop the node.
+    /// Prepares, rewrites and deletes files at the rate of `scheduler`. It returns only with an error that
+    /// must stop the node.
     async fn run_maintenance(&self, scheduler: &Scheduler) -> Result<()>;
 
     /// Reads all files at the scrub priority of `scheduler`, and returns the bytes read. Damage is
@@ -100,30 +100,15 @@ pub trait LogStore: Send + Sync {
     fn disk_bytes(&self) -> u64;
 }
 
-/// The files of format 5, to which a [`DiskLog`] writes until it has converted them.
+/// The files of format 5, which a [`DiskLog`] converts when it is opened.
 #[async_trait]
 trait Format5Log: Send + Sync {
     /// Whether any such file exists.
     async fn has_files(&self) -> Result<bool>;
 
-    /// Opens or creates the files, and reads them.
-    async fn open(&self) -> Result<StoredLogs>;
+    /// Reads the files, which must exist.
+    async fn read_logs(&self) -> Result<StoredLogs>;
 
-    /// Writes and syncs `batch`. One call is in flight. After `Full`, nothing was written.
-    async fn write(&self, batch: &[(ShardId, LogWrite)]) -> Result<()>;
-
-    /// As [`LogStore::scrub`].
-    async fn scrub(&self, scheduler: &Scheduler) -> Result<u64>;
-
-    /// As [`LogStore::purge`]. Writes wait for it.
-    async fn purge(&self) -> Result<()>;
-
-    /// Makes older builds refuse the node directory, before it gets files that they cannot read.
-    async fn forbid_rollback(&self) -> Result<()>;
-
-    /// Closes the files, and durably deletes those that exist.
+    /// Durably deletes the files that exist.
     async fn delete_files(&self) -> Result<()>;
-
-    /// The size of the files.
-    fn disk_bytes(&self) -> u64;
 }

@@ -110,6 +110,7 @@ impl Chain {
         (state.end_offset, state.tail) = (end_offset, self.tail);
         (state.durable, state.last_checksum) = (self.last_header, self.last_checksum);
         state.sealed_number = self.last_header.number;
+        state.last_file_number = lengths.keys().copied().fold(active_number, u64::max);
         Ok(state)
     }
 }
@@ -175,6 +176,8 @@ pub(super) async fn recover_state(
     }
     replay.end_chain();
 
+    // A crash may have torn the first frame of a new log.
+    let is_new = lengths.iter().all(|(number, length)| *number == 1 && *length <= BLOCK_BYTES);
     let mut state = match replay.earlier_complete_chain {
         Some(chain) if chain.last_header.number < replay.durable_number => {
             let (number, offset) = chain.end_offsets.last_key_value().expect("it has a frame");
@@ -187,7 +190,7 @@ pub(super) async fn recover_state(
             )));
         }
         Some(chain) => chain.into_state(&lengths)?,
-        None if has_marker || (!lengths.is_empty() && !format_5_log.has_files().await?) => {
+        None if has_marker || (!is_new && !format_5_log.has_files().await?) => {
             return Err(StorageError::Corrupt(format!(
                 "Raft log is corrupt: a file with live records is missing or damaged; it has {} files",
                 lengths.len()
@@ -195,12 +198,14 @@ pub(super) async fn recover_state(
         }
         None => {
             let mut state = LogState::default();
-            state.live = LiveRecords::from_logs(format_5_log.open().await?, FORMAT_5_FILE_NUMBER);
+            if format_5_log.has_files().await? {
+                state.live =
+                    LiveRecords::from_logs(format_5_log.read_logs().await?, FORMAT_5_FILE_NUMBER);
+            }
             state.durable.log_id = nonce;
             state
         }
     };
-    state.last_file_number = lengths.keys().next_back().copied().unwrap_or(FORMAT_5_FILE_NUMBER);
     state.start_boot(nonce);
     sync_last_files(disk, &state).await.map_err(convert_read_error)?;
     Ok(state)

@@ -1,8 +1,6 @@
 //! Copies the live records of old files to the end of the log, while other writes continue.
 //!
-//! That bounds the size of the log, erases discarded entries, and converts a log of format 5. During the
-//! conversion, each frame is written to both logs, and a recovery uses that of format 5. The first frame that
-//! needs none of its records completes the conversion.
+//! That bounds the size of the log, and erases discarded entries.
 
 use tiermem_proto::ShardId;
 
@@ -49,7 +47,7 @@ impl DiskLog {
     }
 
     /// Makes the files before `end_file_number` obsolete. The active file is not among them.
-    async fn copy_records(
+    pub(super) async fn copy_records(
         &self,
         end_file_number: u64,
         scheduler: Option<&Scheduler>,
@@ -73,36 +71,12 @@ impl DiskLog {
         Ok(())
     }
 
-    /// Returns once no file of format 5 is left.
-    pub(super) async fn convert_format(&self, scheduler: &Scheduler) -> Result<()> {
-        retry_transient_errors(|| async {
-            let _guard = self.rewrite_lock.lock().await;
-            self.format_5_log.forbid_rollback().await?;
-            if self.state.lock().is_converted() {
-                return self.delete_format_5_log().await;
-            }
-            self.sync_all().await?;
-            self.replace_all_files(scheduler).await
-        })
-        .await
-    }
-
+    /// Copies all live records to new files, and deletes all others.
     pub(super) async fn purge_files(&self, scheduler: &Scheduler) -> Result<()> {
         let _guard = self.rewrite_lock.lock().await;
-        // The open frame may have discarded entries, which must not reach a new file.
+        // The open frame may have discarded entries, which must not reach a new file. And a recovery cannot
+        // start at a file that was active and has no frame.
         self.sync_all().await?;
-        if !self.state.lock().files.is_empty() {
-            return self.replace_all_files(scheduler).await;
-        }
-        // An earlier boot may have started a conversion.
-        let _guard = self.directory_lock.lock().await;
-        self.delete_unused_files().await?;
-        self.format_5_log.purge().await
-    }
-
-    /// Copies all live records to new files, and deletes all others. The caller holds `rewrite_lock`, and has
-    /// called `sync_all`: a recovery cannot start at a file that was active and has no frame.
-    async fn replace_all_files(&self, scheduler: &Scheduler) -> Result<()> {
         let first_used_number = self.state.lock().durable.first_file_number;
         self.delete_files_before(first_used_number, scheduler).await?;
         let first_new_number = {
@@ -117,7 +91,7 @@ impl DiskLog {
         };
         self.copy_records(first_new_number, Some(scheduler)).await?;
         self.delete_files_before(first_new_number, scheduler).await?;
-        self.delete_format_5_log().await?;
+        self.update_marker().await?;
         self.disk.sync_directory().await
     }
 
@@ -143,11 +117,5 @@ impl DiskLog {
             ))),
             _ => Ok(()),
         }
-    }
-
-    /// The marker comes first. Without it, the recovery of a damaged log could use what is left of format 5.
-    async fn delete_format_5_log(&self) -> Result<()> {
-        self.update_marker().await?;
-        self.format_5_log.delete_files().await
     }
 }

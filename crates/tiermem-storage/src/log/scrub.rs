@@ -15,12 +15,6 @@ const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 impl DiskLog {
     pub(super) async fn verify_files(&self, scheduler: &Scheduler) -> Result<u64> {
-        if !self.state.lock().is_converted() {
-            let result = self.format_5_log.scrub(scheduler).await;
-            if !self.state.lock().is_converted() {
-                return result;
-            }
-        }
         let (files, mut total_bytes) = (self.state.lock().files.clone(), 0);
         for file in files {
             match self.verify_file(file, scheduler).await {

@@ -1,7 +1,6 @@
 //! The log of a simulated machine: the real [`DiskLog`] on a [`MemoryDisk`].
 //!
-//! After a power loss, the result of the real recovery is checked against a [`MemoryLog`]. Only the log of
-//! format 5 is replaced, because raft-engine needs real files and threads.
+//! After a power loss, the result of the real recovery is checked against a [`MemoryLog`].
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,11 +10,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tiermem_proto::ShardId;
 use tiermem_proto::fault::record_violation;
 
-use super::memory::{MemoryLog, apply_batch};
-use super::{Batch, DiskLog, Format5Log, LogOptions, LogPosition, LogStore, LogWrite, StoredLogs};
+use super::memory::MemoryLog;
+use super::{Batch, DiskLog, Format5Log, LogOptions, LogPosition, LogStore, StoredLogs};
 use crate::disk::MemoryDisk;
 use crate::scheduler::Scheduler;
 use crate::{Result, StorageError};
@@ -24,7 +22,6 @@ use crate::{Result, StorageError};
 pub struct SimulatedLog {
     pub(super) log: DiskLog,
     disk: Arc<MemoryDisk>,
-    pub(super) format_5_log: Arc<MemoryFormat5Log>,
     model: Mutex<MemoryLog>,
     is_damaged: AtomicBool,
 }
@@ -43,10 +40,9 @@ impl SimulatedLog {
         options: LogOptions,
     ) -> Result<Self> {
         let disk = Arc::new(disk);
-        let format_5_log =
-            Arc::new(MemoryFormat5Log { disk: disk.clone(), logs: Mutex::new(format_5_logs) });
+        let format_5_log = MemoryFormat5Log(format_5_logs.into());
         disk.set_latency(Duration::ZERO..=Duration::ZERO);
-        let mut recovery = pin!(DiskLog::open(disk.clone(), format_5_log.clone(), options));
+        let mut recovery = pin!(DiskLog::open(disk.clone(), &format_5_log, options));
         let log = loop {
             if let Some(result) = recovery.as_mut().now_or_never() {
                 break result?;
@@ -54,15 +50,14 @@ impl SimulatedLog {
         };
         disk.set_latency(MemoryDisk::DEFAULT_LATENCY);
         let model = Mutex::new(MemoryLog::new(log.load()?));
-        Ok(Self { log, disk, format_5_log, model, is_damaged: AtomicBool::new(false) })
+        Ok(Self { log, disk, model, is_damaged: AtomicBool::new(false) })
     }
 
     /// Returns an independent log with what a power loss would leave. If that breaks the contract of
     /// [`LogStore`], it records a violation, which fails the simulation.
     pub fn copy_durable_state(&self, seed: u64) -> Self {
         let options = LogOptions { file_bytes: self.log.file_bytes, nonce: seed };
-        let format_5_logs = self.format_5_log.logs.lock().clone();
-        let copy = Self::open(self.disk.copy_durable_state(seed), format_5_logs, options);
+        let copy = Self::open(self.disk.copy_durable_state(seed), None, options);
         let copy = copy.unwrap_or_else(|error| {
             record_violation(&format!("the real log has failed: {error}"));
             Self::new(seed, options.file_bytes)
@@ -142,51 +137,21 @@ impl LogStore for SimulatedLog {
     }
 }
 
-/// Writes each batch atomically, with the latency and the lack of space of `disk`.
-pub(super) struct MemoryFormat5Log {
-    disk: Arc<MemoryDisk>,
-    /// `None` if no file exists.
-    pub logs: Mutex<Option<StoredLogs>>,
-}
+/// Replaces raft-engine, which needs real files and threads. It is `None` if no file exists.
+pub(super) struct MemoryFormat5Log(pub Mutex<Option<StoredLogs>>);
 
 #[async_trait]
 impl Format5Log for MemoryFormat5Log {
     async fn has_files(&self) -> Result<bool> {
-        Ok(self.logs.lock().is_some())
+        Ok(self.0.lock().is_some())
     }
 
-    async fn open(&self) -> Result<StoredLogs> {
-        Ok(self.logs.lock().get_or_insert_default().clone())
-    }
-
-    async fn write(&self, batch: &[(ShardId, LogWrite)]) -> Result<()> {
-        self.disk.simulate_latency().await;
-        if self.disk.is_out_of_space() {
-            return Err(StorageError::Full("tier nvme is full: the log has no space".into()));
-        }
-        apply_batch(self.logs.lock().as_mut().expect("the files are open"), batch.to_vec());
-        self.disk.simulate_latency().await;
-        Ok(())
-    }
-
-    async fn scrub(&self, _: &Scheduler) -> Result<u64> {
-        Ok(0)
-    }
-
-    async fn purge(&self) -> Result<()> {
-        self.write(&[]).await
-    }
-
-    async fn forbid_rollback(&self) -> Result<()> {
-        Ok(())
+    async fn read_logs(&self) -> Result<StoredLogs> {
+        Ok(self.0.lock().clone().expect("the files exist"))
     }
 
     async fn delete_files(&self) -> Result<()> {
-        *self.logs.lock() = None;
+        *self.0.lock() = None;
         Ok(())
-    }
-
-    fn disk_bytes(&self) -> u64 {
-        0
     }
 }

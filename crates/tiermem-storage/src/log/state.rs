@@ -29,10 +29,7 @@ pub(super) struct LogFile {
 pub(super) struct FrameWrite {
     pub header: FrameHeader,
     pub has_records: bool,
-    /// `None` before the conversion.
-    pub file_write: Option<FileWrite>,
-    /// The same batches for the log of format 5, while that has live records.
-    pub format_5_batch: Option<Batch>,
+    pub file_write: FileWrite,
 }
 
 pub(super) struct FileWrite {
@@ -48,7 +45,7 @@ pub(super) struct FileWrite {
 #[derive(Default)]
 pub(super) struct LogState {
     pub live: LiveRecords,
-    /// The files with frames, oldest first. The last one is active. Empty before the conversion.
+    /// The files with frames, oldest first. The last one is active. Empty only while the log is opened.
     pub files: VecDeque<LogFile>,
     /// The next active files. Their names are durable.
     pub prepared_files: VecDeque<LogFile>,
@@ -66,22 +63,16 @@ pub(super) struct LogState {
     pub durable: FrameHeader,
     /// The header space and the records of the next frame, or nothing.
     open_frame: Vec<u8>,
-    format_5_batch: Batch,
 }
 
 impl LogState {
     pub fn get_active_file_number(&self) -> u64 {
-        self.files.back().map_or(FORMAT_5_FILE_NUMBER, |file| file.number)
+        self.files.back().expect("a file is active").number
     }
 
     /// The oldest file that the next frame needs.
     pub fn get_first_file_number(&self) -> u64 {
         self.live.get_first_file_number().unwrap_or(self.get_active_file_number())
-    }
-
-    /// Whether a recovery would no longer read the log of format 5.
-    pub fn is_converted(&self) -> bool {
-        self.durable.first_file_number > FORMAT_5_FILE_NUMBER
     }
 
     /// The oldest file, if no recovery needs it.
@@ -106,9 +97,6 @@ impl LogState {
 
     /// After an error, the state has a part of `batch`, so no later frame may be written.
     pub fn append_batch(&mut self, batch: Batch) -> Result<()> {
-        if self.get_first_file_number() == FORMAT_5_FILE_NUMBER {
-            self.format_5_batch.extend_from_slice(&batch);
-        }
         let (live, mut output) = self.split_output();
         batch.into_iter().try_for_each(|(shard, write)| live.apply_write(shard, write, &mut output))
     }
@@ -126,7 +114,7 @@ impl LogState {
 
     fn split_output(&mut self) -> (&mut LiveRecords, RecordOutput<'_>) {
         let file_number = self.get_active_file_number();
-        let buffer = (!self.files.is_empty()).then(|| reserve_header(&mut self.open_frame));
+        let buffer = reserve_header(&mut self.open_frame);
         (&mut self.live, RecordOutput { file_number, buffer })
     }
 
@@ -140,11 +128,9 @@ impl LogState {
             first_file_number: self.get_first_file_number(),
         };
         let has_records = self.open_frame.len() > HEADER_BYTES;
-        let file_write = (!self.files.is_empty()).then(|| self.allocate_frame(header, file_bytes));
-        let format_5_batch = Some(std::mem::take(&mut self.format_5_batch))
-            .filter(|_| header.first_file_number == FORMAT_5_FILE_NUMBER);
+        let file_write = self.allocate_frame(header, file_bytes);
         self.sealed_number = header.number;
-        FrameWrite { header, has_records, file_write, format_5_batch }
+        FrameWrite { header, has_records, file_write }
     }
 
     fn allocate_frame(&mut self, header: FrameHeader, file_bytes: u64) -> FileWrite {
@@ -187,12 +173,11 @@ impl LogState {
     /// Records that `write` and all earlier frames are durable.
     pub fn complete_frame(&mut self, write: &FrameWrite) {
         self.durable = write.header;
-        if let Some(FileWrite { file_number, end_offset, .. }) = write.file_write {
-            let file = self.files.iter_mut().rfind(|file| file.number == file_number);
-            let file = file.expect("a file with a write in flight is not obsolete");
-            file.durable_offset = end_offset;
-            file.length = file.length.max(round_up_to_block(end_offset));
-        }
+        let FileWrite { file_number, end_offset, .. } = write.file_write;
+        let file = self.files.iter_mut().rfind(|file| file.number == file_number);
+        let file = file.expect("a file with a write in flight is not obsolete");
+        file.durable_offset = end_offset;
+        file.length = file.length.max(round_up_to_block(end_offset));
     }
 }
 

@@ -2,15 +2,45 @@
 
 use std::time::Duration;
 
-use tiermem_storage::log::{DiskLog, LogDirectory, LogOptions, LogStore};
+use raft::eraftpb::Entry;
+use tiermem_proto::ShardId;
+use tiermem_storage::log::{DiskLog, LogDirectory, LogOptions, LogStore, LogWrite};
 use tiermem_storage::scheduler::Scheduler;
 
 use super::*;
 
+const SHARD: ShardId = ShardId(1);
+
+struct EngineEntry;
+
+impl raft_engine::MessageExt for EngineEntry {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+/// Writes one entry, as the releases before format 6 did.
+fn create_format_5_log(path: &Path) {
+    let config = raft_engine::Config {
+        dir: path.to_str().unwrap().into(),
+        batch_compression_threshold: raft_engine::ReadableSize(0),
+        ..Default::default()
+    };
+    let entry = Entry { index: 1, term: 1, data: vec![7; 20_000].into(), ..Entry::default() };
+    let mut batch = raft_engine::LogBatch::default();
+    batch.add_entries::<EngineEntry>(SHARD.0.into(), &[entry]).unwrap();
+    raft_engine::Engine::open(config).unwrap().write(&mut batch, true).unwrap();
+}
+
 async fn open_log(path: &Path) -> Result<(DiskLog, LogDirectory)> {
     // Outside the runtime, the disk gets no AIO queue, whose requests would bypass the injection.
-    let open_directory = || LogDirectory::open(path, || Ok(()));
-    let directory = std::thread::scope(|scope| scope.spawn(open_directory).join().unwrap())?;
+    let open_directory = || LogDirectory::open(path);
+    let directory = std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, open_directory);
+        thread.map_err(|error| StorageError::Fatal(error.to_string()))?.join().unwrap()
+    })?;
     let options = LogOptions { file_bytes: 32 << 10, nonce: rand::random() };
     Ok((directory.recover_log(options).await?, directory))
 }
@@ -62,18 +92,11 @@ async fn check_each_fault(template: &Path, initial_index: u64, faults: &[Fault])
 }
 
 #[tokio::test(start_paused = true)]
-async fn converted_log_survives_a_failure_of_each_operation() {
+async fn log_and_its_conversion_survive_a_failure_of_each_operation() {
     let _lock = PROCESS_LOCK.lock().await;
     let template = create_directory();
-    append_entry(&EngineLog::open(&template).unwrap(), SHARD, 1).await.unwrap();
-    // Another test opens the engine with each of the other faults.
-    let functions = &["pwrite64", "fdatasync", "unlink"];
-    let faults = [(libc::EIO, false), (libc::ENOSPC, true)].map(|(errno, is_persistent)| Fault {
-        errno,
-        functions,
-        is_persistent,
-    });
-    check_each_fault(template.path(), 1, &faults).await;
+    create_format_5_log(template.path());
+    check_each_fault(template.path(), 1, &FAULTS).await;
     run_operations(&open_log(template.path()).await.unwrap().0, &mut 0).await.unwrap();
     assert!(!template.path().join("LOCK").exists(), "the files of format 5 are deleted");
     // Only the engine starts threads.

@@ -5,16 +5,11 @@
 mod disk_log;
 mod injection;
 
-use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use raft::eraftpb::Entry;
 use tempfile::TempDir;
-use tiermem_proto::ShardId;
 use tiermem_storage::index::{Direction, Index, LsmIndex};
-use tiermem_storage::log::{EngineLog, LogWrite};
 use tiermem_storage::{Result, StorageError, Tasks};
 use tokio::sync::Mutex;
 
@@ -33,8 +28,6 @@ const FAULTS: [Fault; 8] = [
     Fault { errno: libc::ENFILE, functions: &["open64", "opendir"], is_persistent: false },
     Fault { errno: libc::EAGAIN, functions: &["pthread_create"], is_persistent: true },
 ];
-const SHARD: ShardId = ShardId(1);
-const REMOVED_SHARD: ShardId = ShardId(2);
 
 /// The tests make thousands of syncs, so their files are in memory.
 fn create_directory() -> TempDir {
@@ -85,84 +78,6 @@ fn check_result(result: &Result<()>, fault: Fault, failure: &Option<String>) -> 
     let has_stopped = matches!(result, Err(StorageError::Fatal(_)));
     assert!(is_usable || (may_stop && has_stopped), "{failure:?}: {result:?}");
     is_usable
-}
-
-async fn append_entry(log: &EngineLog, shard: ShardId, index: u64) -> Result<()> {
-    let entry = Entry { index, term: 1, data: vec![7; 20_000].into(), ..Entry::default() };
-    log.write(&[(shard, LogWrite::Append(vec![entry]))], true).await
-}
-
-fn list_entry_indexes(directory: &Path) -> Result<BTreeMap<ShardId, Vec<u64>>> {
-    let logs = EngineLog::open(directory)?.load()?.into_iter();
-    Ok(logs.map(|(shard, log)| (shard, log.entries.iter().map(|e| e.index).collect())).collect())
-}
-
-#[tokio::test]
-async fn log_survives_a_failure_of_each_operation() {
-    let _lock = PROCESS_LOCK.lock().await;
-    let directory = create_directory();
-    let log = EngineLog::open(&directory).unwrap();
-    append_entry(&log, REMOVED_SHARD, 1).await.unwrap();
-    append_entry(&log, SHARD, 1).await.unwrap();
-    log.purge().await.unwrap();
-    log.write(&[(REMOVED_SHARD, LogWrite::Remove)], true).await.unwrap();
-    append_entry(&log, SHARD, 2).await.unwrap();
-    append_entry(&log, SHARD, 3).await.unwrap();
-    let template = copy_directory(directory.path());
-
-    run_with_faults(template.path(), &FAULTS, async |directory, fault| {
-        let (mut opened_log, mut last_index) = (None, 3);
-        let result = async {
-            let log = opened_log.insert(EngineLog::open(directory)?);
-            assert_eq!(log.load()?[&SHARD].entries.len(), 3);
-            append_entry(log, SHARD, 4).await?;
-            last_index = 4;
-            log.purge().await
-        }
-        .await;
-        let failure = stop_injection();
-        let check_crash = |last_index| {
-            let indexes = list_entry_indexes(copy_directory(directory).path());
-            let indexes = indexes.unwrap_or_else(|error| panic!("{failure:?}: {error}"));
-            let has_entries = indexes[&SHARD].starts_with(&Vec::from_iter(1..=last_index));
-            assert!(has_entries && indexes.len() == 1, "{failure:?}: {indexes:?}");
-        };
-        check_crash(last_index);
-        if check_result(&result, fault, &failure)
-            && let Some(log) = &opened_log
-        {
-            assert_eq!(append_entry(log, SHARD, last_index + 1).await, Ok(()), "{failure:?}");
-            check_crash(last_index + 1);
-            assert_eq!(log.purge().await, Ok(()), "{failure:?}");
-            check_crash(last_index + 1);
-        }
-        failure
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn log_continues_with_its_reserve_when_the_device_is_full() {
-    let _lock = PROCESS_LOCK.lock().await;
-    let directory = create_directory();
-    let log = EngineLog::open(&directory).unwrap();
-    let measure_reserve = || {
-        let links = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
-        let links = links.filter(|link| link.read_link().is_ok_and(|p| p.starts_with(&directory)));
-        let files = links.flat_map(fs::metadata).filter(|file| file.nlink() == 0);
-        files.map(|file| file.len()).sum::<u64>()
-    };
-    let wait_for_reserve = async {
-        while measure_reserve() < 32 << 20 {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_reserve).await.unwrap();
-    let fault = Fault { errno: libc::ENOSPC, functions: WRITE_FUNCTIONS, is_persistent: false };
-    start_injection(&directory.path().join("0000000000000001.raftlog"), fault, 0);
-    let result = append_entry(&log, SHARD, 1).await;
-    assert!(stop_injection().is_some());
-    assert_eq!(result, Ok(()));
 }
 
 async fn flush_row(index: &LsmIndex, key: u8) -> Result<()> {
@@ -276,24 +191,5 @@ async fn only_a_persistent_read_error_is_a_bad_sector() {
         assert!(matches!(error, StorageError::Fatal(_)), "{error:?}");
         assert_eq!(tiermem_storage::names_media_error(&error.to_string()), errno == libc::EIO);
         assert_eq!(is_damaged, expected, "{fault:?}");
-    }
-}
-
-/// After a failed fsync on ext4, the first read below finds the page cache, and the direct one fails.
-#[tokio::test]
-async fn recovery_rewrites_only_the_cached_pages_that_the_device_lacks() {
-    let _lock = PROCESS_LOCK.lock().await;
-    let directory = tempfile::tempdir().unwrap();
-    drop(EngineLog::open(&directory).unwrap());
-    let path = fs::canonicalize(directory.path().join("0000000000000001.rewrite")).unwrap();
-    let (content, old_time) = (fs::read(&path).unwrap(), std::time::SystemTime::UNIX_EPOCH);
-    for (success_count, expected) in [(usize::MAX, false), (1, true)] {
-        fs::File::open(&path).unwrap().set_modified(old_time).unwrap();
-        let fault = Fault { errno: libc::EIO, functions: &["pread64"], is_persistent: false };
-        start_injection(&path, fault, success_count);
-        drop(EngineLog::open(&directory).unwrap());
-        stop_injection();
-        assert_eq!(path.metadata().unwrap().modified().unwrap() != old_time, expected);
-        assert_eq!(fs::read(&path).unwrap(), content);
     }
 }

@@ -28,16 +28,19 @@ pub(super) const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The limit for connecting and for the handshake. It covers one retransmission of a SYN.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAGIC: [u8; 8] = *b"tiermem\n";
-/// A peer with an older version sends no lower bound.
-const FIRST_VERSION_WITH_RANGE: u32 = 4;
+
+/// The cause of a failed handshake with a peer that supports only older versions.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct OutdatedPeer(String);
 
 /// Sends the magic, the newest of `versions`, `local_name` and the oldest of `versions`. Returns the
-/// name and the versions of the peer if both have a version in common. This layout never changes.
+/// name of the peer if both have a version in common. This layout never changes.
 pub(super) async fn exchange_handshake(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     versions: VersionRange,
     local_name: &str,
-) -> io::Result<(String, VersionRange)> {
+) -> io::Result<String> {
     let name = &local_name.as_bytes()[..local_name.len().min(u8::MAX.into())];
     let [min, max] = [versions.min, versions.max].map(|version| version.0.to_be_bytes());
     stream.write_all(&[&MAGIC[..], &max, &[name.len() as u8], name, &min].concat()).await?;
@@ -54,16 +57,21 @@ pub(super) async fn exchange_handshake(
     let mut peer_name = vec![0; stream.read_u8().await?.into()];
     stream.read_exact(&mut peer_name).await?;
     let peer_name = String::from_utf8_lossy(&peer_name).into_owned();
-    let peer_min =
-        if peer_max < FIRST_VERSION_WITH_RANGE { peer_max } else { stream.read_u32().await? };
-    let peer_versions = VersionRange::new(peer_min, peer_max);
-    if !versions.overlaps(peer_versions) {
-        return Err(make_protocol_error(format!(
+    let describe_mismatch = |peer_versions: &dyn std::fmt::Display| {
+        format!(
             "node {peer_name} has peer protocol version {peer_versions}, but node {local_name} \
              has version {versions}"
-        )));
+        )
+    };
+    if peer_max < versions.min.0 {
+        let cause = OutdatedPeer(describe_mismatch(&peer_max));
+        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
     }
-    Ok((peer_name, peer_versions))
+    let peer_versions = VersionRange::new(stream.read_u32().await?, peer_max);
+    if !versions.overlaps(peer_versions) {
+        return Err(make_protocol_error(describe_mismatch(&peer_versions)));
+    }
+    Ok(peer_name)
 }
 
 /// A connection after its handshake.
@@ -78,8 +86,8 @@ pub(super) async fn open_framed_stream(
     versions: VersionRange,
     local_name: &str,
 ) -> io::Result<(String, FramedStream)> {
-    let (peer_name, peer_versions) = exchange_handshake(&mut stream, versions, local_name).await?;
-    let framing = Framing::select(&stream, [versions, peer_versions]);
+    let peer_name = exchange_handshake(&mut stream, versions, local_name).await?;
+    let framing = Framing::select(&stream);
     Ok((peer_name, FramedStream { stream, framing }))
 }
 

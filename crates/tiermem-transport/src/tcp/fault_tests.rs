@@ -34,14 +34,14 @@ impl Handler<Numbers> for mpsc::UnboundedSender<u8> {
     async fn handle_request(&self, (): ()) {}
 }
 
-/// Sends `bytes` as a node whose newest version is `max_version`, and returns the delivered messages.
-async fn deliver_bytes(max_version: u32, bytes: &[u8]) -> Vec<u8> {
+/// Sends `bytes` as a node, and returns the delivered messages.
+async fn deliver_bytes(bytes: &[u8]) -> Vec<u8> {
     let ((listener, address), (sender, mut receiver)) =
         (bind_listener().await, mpsc::unbounded_channel());
     let tasks = Tasks::default();
     serve_peers::<Numbers>(listener, Default::default(), "server", Arc::new(sender), &tasks);
     let mut stream = TcpStream::connect(address).await.unwrap();
-    exchange_handshake(&mut stream, VersionRange::new(5, max_version), "caller").await.unwrap();
+    exchange_handshake(&mut stream, Numbers::get_versions(), "caller").await.unwrap();
     stream.write_all(bytes).await.unwrap();
     let _ = stream.shutdown().await;
     let _ = stream.read_to_end(&mut Vec::new()).await;
@@ -53,14 +53,9 @@ async fn changed_frame_closes_the_connection() {
     let mut frame = [&[0; 12][..], &[0, 42]].concat();
     Framing::Checksummed.write_header(&mut frame[..12], &[0, 42]);
     let mut bytes = frame.repeat(3);
-    assert_eq!(deliver_bytes(7, &bytes).await, [42; 3]);
+    assert_eq!(deliver_bytes(&bytes).await, [42; 3]);
     bytes[2 * frame.len() - 1] ^= 1;
-    assert_eq!(deliver_bytes(7, &bytes).await, [42]);
-}
-
-#[tokio::test]
-async fn node_of_version_6_sends_no_checksums() {
-    assert_eq!(deliver_bytes(6, &[0, 0, 0, 2, 0, 42]).await, [42]);
+    assert_eq!(deliver_bytes(&bytes).await, [42]);
 }
 
 /// Answers each call after this delay.

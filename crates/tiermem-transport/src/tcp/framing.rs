@@ -8,7 +8,6 @@ use std::io;
 
 use bytes::{Buf, BytesMut};
 use tiermem_proto::codec::compute_checksum;
-use tiermem_proto::codec::version::{ClusterVersion, VersionRange};
 use tiermem_security::Stream;
 use tokio_util::codec::Decoder;
 use tokio_util::either::Either;
@@ -16,7 +15,7 @@ use tokio_util::either::Either;
 use super::connection::{MAX_FRAME_BYTES, make_protocol_error};
 
 pub(super) const PING: [u8; 4] = [0; 4];
-/// If a changed handshake has made the ends select different framings, each refuses the first frame.
+/// It makes an end with another framing refuse the first frame.
 const CHECKSUM_FLAG: u32 = 1 << 31;
 
 /// The format of the frames of one connection.
@@ -27,12 +26,11 @@ pub(super) enum Framing {
 }
 
 impl Framing {
-    /// TLS detects changed bytes by itself, and builds before version 7 have no checksums.
-    pub fn select(stream: &Stream, versions: [VersionRange; 2]) -> Self {
-        let has_support = versions.iter().all(|versions| versions.max >= ClusterVersion::V7);
+    /// TLS detects changed bytes by itself.
+    pub fn select(stream: &Stream) -> Self {
         match stream {
-            Either::Left(_) if has_support => Self::Checksummed,
-            _ => Self::Plain,
+            Either::Left(_) => Self::Checksummed,
+            Either::Right(_) => Self::Plain,
         }
     }
 

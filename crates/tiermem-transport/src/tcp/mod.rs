@@ -29,7 +29,7 @@ mod version_tests;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiermem_proto::codec::version::{ClusterVersion, VersionRange, get_supported_versions};
+use tiermem_proto::codec::version::{VersionRange, get_supported_versions};
 
 pub(crate) use connection::encode_frame;
 pub use inbound::serve_peers;
@@ -46,8 +46,7 @@ pub trait Protocol: Send + Sync + 'static {
 
     /// The versions of the types that this end supports. Peers must have one in common.
     fn get_versions() -> VersionRange {
-        // This build opens the state of version 4, but uses the peer calls of version 5 with it.
-        VersionRange { min: ClusterVersion::V5, ..get_supported_versions() }
+        get_supported_versions()
     }
 
     /// The size of the response to a request that reads bulk data, and 0 for any other request.
@@ -90,6 +89,9 @@ pub(crate) enum TransportFailure {
     /// The peer has other credentials, versions or protocol.
     #[error("{0} (the handshake failed)")]
     Handshake(String),
+    /// The peer supports only older versions.
+    #[error("{0} (the handshake failed)")]
+    OutdatedPeer(String),
     #[error("{0}")]
     Other(String),
 }

@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::budget::{ByteBudget, Reservation};
 use super::connection::{
-    CallerFrame, FramedStream, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame,
-    measure_frame, open_framed_stream, run_connection,
+    CallerFrame, FramedStream, HANDSHAKE_TIMEOUT, IfKnown, OutdatedPeer, ResponseFrame,
+    encode_frame, measure_frame, open_framed_stream, run_connection,
 };
 use super::frame_writer::{MAX_DIRECT_FRAME_BYTES, WriterSlot};
 use super::liveness::Role;
@@ -233,7 +233,9 @@ async fn run_link<P: Protocol>(
                     tracing::error!(address, %error, "cannot connect to a peer");
                 }
                 let reason = format!("cannot connect: {error}");
+                let is_outdated = error.get_ref().is_some_and(|cause| cause.is::<OutdatedPeer>());
                 let failure = match is_mismatch {
+                    true if is_outdated => TransportFailure::OutdatedPeer(reason),
                     true => TransportFailure::Handshake(reason),
                     false => TransportFailure::Other(reason),
                 };

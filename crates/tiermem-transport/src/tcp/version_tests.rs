@@ -105,8 +105,8 @@ async fn handshake_refuses_version_3_in_a_layout_that_version_3_reads() {
 }
 
 #[tokio::test]
-async fn node_connects_to_the_release_of_format_5_but_not_of_format_4() {
-    for (max_version, is_accepted) in [(4, false), (5, true)] {
+async fn node_connects_to_the_release_of_format_7_but_not_of_format_6() {
+    for (max_version, is_accepted) in [(4, false), (6, false), (7, true)] {
         let handshake = [b"tiermem\n\0\0\0", &[max_version][..], b"\x03old\0\0\0\x04"].concat();
         let mut stream = tokio::io::join(&handshake[..], Vec::new());
         let versions = crate::network::PeerProtocol::get_versions();

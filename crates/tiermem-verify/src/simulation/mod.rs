@@ -84,7 +84,6 @@ fn run_on_cluster(cluster: &Arc<Cluster>, scenario: LocalBoxFuture<'_, Result<()
         .on_thread_park(move || audited.audit_step())
         .build()?;
     cluster::observe_panics();
-    fault::emulate_inline_commits();
     let result = runtime.block_on(async {
         let run = async {
             cluster.start().await?;

@@ -11,7 +11,7 @@ use futures::future::OptionFuture;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Tier, api};
 
 use super::apply_thread::delay_offloaded_jobs;
@@ -141,9 +141,7 @@ pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
         options.zone_delay = Duration::from_millis(seed % 3 + 1);
     }
     if shape.has_upgrade {
-        // An upgrade from version 5 activates the features of two versions at once.
-        options.initial_version =
-            if seed % 5 < 2 { ClusterVersion::V6 } else { ClusterVersion::V5 };
+        options.initial_version = ClusterVersion::V7;
     }
     run_scenario(options, async |cluster| run_workload(cluster, workload, shape).await)
 }
@@ -194,10 +192,7 @@ async fn run_workload(
         if !cluster.options.seed.is_multiple_of(3) {
             tokio::spawn(enable_object_ttls(cluster.clone(), workload.clone()));
         }
-        if !has_clock_faults
-            && cluster.options.initial_version.supports(Feature::TTL_STAMPS)
-            && cluster.options.initial_clock_skews_us.is_empty()
-        {
+        if !has_clock_faults && cluster.options.initial_clock_skews_us.is_empty() {
             tokio::spawn(run_monotonic_jumps(cluster.clone()));
         }
     }

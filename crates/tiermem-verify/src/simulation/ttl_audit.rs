@@ -145,13 +145,8 @@ impl TtlAudit {
     }
 
     fn record_restart(&self, index: usize, min_time: Option<Instant>) {
-        let Cluster { options, upgrade_time, .. } = &*self.cluster;
-        if options.initial_version.supports(Feature::TTL_STAMPS)
-            || upgrade_time.get().is_some_and(|time| Some(*time) <= min_time)
-        {
-            let mut state = self.groups[index].lock();
-            state.min_restart_time = state.min_restart_time.max(min_time);
-        }
+        let mut state = self.groups[index].lock();
+        state.min_restart_time = state.min_restart_time.max(min_time);
     }
 }
 

@@ -472,5 +472,7 @@ fn move_waits_for_the_locations() -> Result<()> {
 
 #[test]
 fn stream_reads_an_attached_value_after_its_overwrite() -> Result<()> {
-    run_attached_script(inline_commits::overwrite_during_stream)
+    run_attached_script(async |scenario| {
+        inline_commits::overwrite_during_stream(scenario, false).await
+    })
 }

@@ -67,17 +67,14 @@ fn sizes_and_byte_ranges_stay_logical_on_every_tier() -> Result<()> {
 }
 
 #[test]
-fn disabled_compression_and_cluster_version_5_store_logical_bytes() -> Result<()> {
-    let (mut disabled, mut unfinalized) = (create_options(), create_options());
-    disabled.config.compression.enabled = false;
-    unfinalized.initial_version = tiermem_proto::codec::version::ClusterVersion::V5;
-    [disabled, unfinalized].into_iter().try_for_each(|options| {
-        run_script_once(options, async |scenario| {
-            write_values(scenario).await?;
-            let stat = scenario.stat_group(0).await?;
-            ensure!(stat.stored_bytes == stat.logical_bytes, "{stat:?}");
-            Ok(())
-        })
+fn disabled_compression_stores_logical_bytes() -> Result<()> {
+    let mut options = create_options();
+    options.config.compression.enabled = false;
+    run_script_once(options, async |scenario| {
+        write_values(scenario).await?;
+        let stat = scenario.stat_group(0).await?;
+        ensure!(stat.stored_bytes == stat.logical_bytes, "{stat:?}");
+        Ok(())
     })
 }
 

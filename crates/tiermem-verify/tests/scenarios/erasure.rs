@@ -153,17 +153,6 @@ fn group_that_is_deleted_during_its_write_back_is_erased() -> Result<()> {
             ensure!(pending.contains("has located its payloads"), "pending: {pending}");
             drop(hit);
             erase_group(scenario, 0).await
-        })?;
-        let initial_version = tiermem_proto::codec::version::ClusterVersion::V5;
-        run_script_once(ClusterOptions { initial_version, ..create_options() }, async |scenario| {
-            let hit = scenario.suspend_write_back(step).await?;
-            scenario.delete_group(0).await?;
-            erase_group(scenario, 0).await?;
-            drop(hit);
-            scenario.wait_for_locations().await?;
-            let kinds = find_group(scenario, 0).await?;
-            ensure!(kinds.is_empty(), "the late write-back has stored the group in {kinds:?}");
-            Ok(())
         })
         .with_context(|| format!("step={step}"))?;
     }

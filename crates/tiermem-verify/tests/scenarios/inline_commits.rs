@@ -6,27 +6,81 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use futures::TryStreamExt;
-use tiermem_proto::codec::version::ClusterVersion;
-use tiermem_proto::{DEFAULT_TENANT, ErrorKind, Tier, api};
+use tiermem_proto::{DEFAULT_TENANT, ErrorKind, GroupKey, PayloadId, Tier, api, codec};
+use tiermem_shard::{
+    Command, Commit, NewPayload, ObjectKind, Operation, Outcome, RequestKey, WriteOutcome,
+    encode_entry,
+};
 use tiermem_verify::simulation::ClusterOptions;
+use tiermem_verify::workload::Store;
 
 use crate::breakpoint::Hit;
-use crate::fixture::{Scenario, run_script_once, sleep_seconds, wait_until};
+use crate::fixture::{DATA_SHARD, Scenario, run_script_once, sleep_seconds, wait_until};
 
-/// The simulation proposes inline payloads at that version, as its builds do.
-fn create_inline_options() -> ClusterOptions {
-    ClusterOptions { initial_version: ClusterVersion::V5, ..ClusterOptions::new(0) }
-}
-
-/// Runs `script` on five nodes whose small commits are inline.
+/// Runs `script` once on five nodes.
 pub fn run_inline_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
-    run_script_once(create_inline_options(), script)
+    run_script_once(ClusterOptions::new(0), script)
 }
 
-/// Runs `script` with inline payloads, and with attached ones.
-fn run_unlocated_script(mut script: impl AsyncFnMut(&Scenario) -> Result<()>) -> Result<()> {
-    run_inline_script(&mut script).context("inline")?;
-    run_script_once(ClusterOptions::new(0), script).context("attached")
+/// Writes an object with its bytes in the entry and in a row, as the releases before format 6 did.
+async fn put_inline_object(scenario: &Scenario, name: &str, data: &'static str) -> Result<()> {
+    let service = scenario.get_service(scenario.find_leader()?)?;
+    let (node, group) = (service.get_node()?, GroupKey::new(DEFAULT_TENANT, "inline", "group"));
+    let payload = NewPayload {
+        id: PayloadId { boot: Default::default(), sequence: node.member.draw_random() },
+        size: data.len() as u32,
+        checksum: codec::compute_checksum(data.as_bytes()),
+        locations: Vec::new(),
+        inline_data: Some(data.into()),
+        uncompressed_size: None,
+    };
+    let put = Operation::Put {
+        name: name.into(),
+        kind: ObjectKind::State,
+        metadata: Default::default(),
+        if_absent: false,
+        payloads: vec![payload],
+        document: None,
+        ttl_us: None,
+    };
+    let nonce = u128::from(node.member.draw_random()).to_le_bytes();
+    let request = RequestKey { issue_time_us: node.member.get_request_time_us(), nonce };
+    let (shard, time) = (node.replicas.find_led_shard(&group)?, node.member.get_aging_time());
+    let commit = Commit { time, due_time: time, ..Commit::new(request, group, vec![put]) };
+    let entry = encode_entry(&Command::Commit(commit), shard.get_cluster_version()?);
+    let outcome = shard.propose_encoded(entry, Bytes::new()).await?;
+    ensure!(matches!(outcome, Outcome::Write(WriteOutcome::Applied { .. })), "{outcome:?}");
+    Ok(())
+}
+
+/// Writes the object that [`check_inline_object`] expects, and suspends its write-back at `step`.
+async fn suspend_inline_write_back(scenario: &Scenario, step: &str) -> Result<Hit> {
+    let breakpoint = scenario.breakpoints.set(step);
+    put_inline_object(scenario, "value", "inline bytes").await?;
+    breakpoint.wait_for_hit().await
+}
+
+async fn check_inline_object(scenario: &Scenario) -> Result<()> {
+    let objects = vec![api::ObjectRead { name: "value".into(), ..Default::default() }];
+    let (namespace, group) = ("inline".into(), "group".into());
+    let request = api::ReadRequest { namespace, group, objects, ..Default::default() };
+    let objects = scenario.client.read(request).await?.objects;
+    ensure!(objects[0].data == "inline bytes", "objects={objects:?}");
+    Ok(())
+}
+
+pub async fn overwrite_inline_payload(scenario: &Scenario) -> Result<()> {
+    put_inline_object(scenario, "value", "overwritten").await?;
+    put_inline_object(scenario, "value", "inline bytes").await?;
+    scenario.cluster.audit_replicas()
+}
+
+pub async fn archive_inline_object(scenario: &Scenario) -> Result<()> {
+    put_inline_object(scenario, "value", "inline bytes").await?;
+    let (namespace, group, tier) = ("inline".into(), "group".into(), Tier::Archive.into());
+    scenario.client.move_group(api::MoveRequest { namespace, group, tier }).await?;
+    scenario.cluster.audit_replicas()?;
+    check_inline_object(scenario).await
 }
 
 impl Scenario {
@@ -78,15 +132,12 @@ impl Scenario {
 }
 
 #[test]
-fn small_commit_is_answered_before_any_segment_write() -> Result<()> {
+fn inline_payload_of_an_earlier_release_gets_its_locations() -> Result<()> {
+    run_inline_script(archive_inline_object)?;
     run_inline_script(async |scenario| {
-        scenario.write_turns().await?;
-        ensure!(scenario.sum_segment_bytes() == 0, "a small commit has written a segment");
+        overwrite_inline_payload(scenario).await?;
         scenario.wait_for_locations().await?;
-        ensure!(scenario.list_holders(0).len() == 3, "one write-back did not cover the group");
-        scenario.put_object("large", vec![1; 300 << 10]).await?;
-        ensure!(scenario.count_unlocated_payloads() == 0, "a large value is inline");
-        Ok(())
+        check_inline_object(scenario).await
     })
 }
 
@@ -100,13 +151,14 @@ fn inline_payloads_survive_two_lost_disks_and_a_power_cut_at_each_step() -> Resu
     ];
     for (step, follower_index) in steps.into_iter().flat_map(|s| (0..4).map(move |i| (s, i))) {
         run_inline_script(async |scenario| {
-            let hit = scenario.suspend_write_back(step).await?;
+            let hit = suspend_inline_write_back(scenario, step).await?;
             let lost = [scenario.find_leader()?, scenario.list_followers()?[follower_index]];
             (0..5).for_each(|machine| scenario.cluster.power_off(machine));
             lost.into_iter().for_each(|machine| scenario.cluster.wipe(machine));
             drop(hit);
             scenario.wait_until_healthy().await?;
-            scenario.wait_for_locations().await
+            scenario.wait_for_locations().await?;
+            check_inline_object(scenario).await
         })
         .with_context(|| format!("step={step}, follower_index={follower_index}"))?;
     }
@@ -116,44 +168,31 @@ fn inline_payloads_survive_two_lost_disks_and_a_power_cut_at_each_step() -> Resu
 /// Every replica ends with a state that it has downloaded, and no log has the commits any more.
 #[test]
 fn snapshots_carry_inline_payloads() -> Result<()> {
-    let mut options = create_inline_options();
+    let mut options = ClusterOptions::new(0);
     options.config.cluster.log_retention = ByteSize(0);
     run_script_once(options, async |scenario| {
         let _breakpoints: Vec<_> =
             (0..50).map(|_| scenario.breakpoints.set("WriteBack.before_copies")).collect();
-        scenario.write_turns().await?;
+        put_inline_object(scenario, "value", "inline bytes").await?;
         let count = scenario.count_unlocated_payloads();
         sleep_seconds(12).await;
         for machine in 0..5 {
             scenario.cluster.wipe(machine);
-            scenario.wait_until_healthy().await?;
+            scenario.cluster.heal();
+            // The shard is not healthy before the write-back.
+            let is_active =
+                |shard| scenario.get_replica_status(machine, shard).is_some_and(|r| r.active);
+            wait_until("the node has rejoined", 60, async || is_active(0) && is_active(DATA_SHARD))
+                .await?;
         }
         ensure!(count > 0 && scenario.count_unlocated_payloads() == count, "a write-back has run");
-        ensure!(scenario.read(0).await?.records.len() == 3, "records are missing");
-        Ok(())
+        check_inline_object(scenario).await
     })
-}
-
-#[test]
-fn both_halves_of_a_split_write_their_payloads_back() -> Result<()> {
-    for step in ["WriteBack.before_copies", "WriteBack.after_copies"] {
-        run_inline_script(async |scenario| {
-            let hit = scenario.suspend_write_back(step).await?;
-            let (namespace, group) = scenario.workload.name_group(0);
-            let request = api::SplitShardRequest { namespace, group, ..Default::default() };
-            scenario.get_service(hit.machine)?.split_shard(&request).await?;
-            drop(hit);
-            scenario.read(1).await?;
-            scenario.wait_for_locations().await
-        })
-        .with_context(|| format!("step={step}"))?;
-    }
-    Ok(())
 }
 
 /// The holders delete the unreferenced copies before the leader commits their locations.
 pub async fn delay_locations(scenario: &Scenario) -> Result<()> {
-    let hit = scenario.suspend_write_back("WriteBack.after_copies").await?;
+    let hit = suspend_inline_write_back(scenario, "WriteBack.after_copies").await?;
     wait_until("the segments are deleted", 30, async || scenario.sum_segment_bytes() == 0).await?;
     drop(hit);
     scenario.wait_for_locations().await
@@ -168,10 +207,13 @@ pub async fn archive_inline_payloads(scenario: &Scenario) -> Result<()> {
     scenario.cluster.audit_replicas()
 }
 
-/// A stream reaches an inline value only after a commit has overwritten it.
-pub async fn overwrite_during_stream(scenario: &Scenario) -> Result<()> {
+/// A stream reaches an inline or attached value only after a commit has overwritten it.
+pub async fn overwrite_during_stream(scenario: &Scenario, is_inline: bool) -> Result<()> {
     scenario.put_object("large", vec![1; 4 << 20]).await?;
-    scenario.put_object("small", "old").await?;
+    match is_inline {
+        true => put_inline_object(scenario, "small", "old").await?,
+        false => scenario.put_object("small", "old").await?,
+    }
     // The repetitions exceed what a stream fetches ahead of its client.
     let names = std::iter::repeat_n("large", 24).chain(["small"]);
     let objects = names.map(|name| api::ObjectRead { name: name.into(), ..Default::default() });
@@ -188,12 +230,7 @@ pub async fn overwrite_during_stream(scenario: &Scenario) -> Result<()> {
 
 #[test]
 fn acknowledged_payloads_are_written_back_to_a_full_tier() -> Result<()> {
-    [create_inline_options(), ClusterOptions::new(0)]
-        .into_iter()
-        .try_for_each(fill_tier_before_write_back)
-}
-
-fn fill_tier_before_write_back(mut options: ClusterOptions) -> Result<()> {
+    let mut options = ClusterOptions::new(0);
     options.config.nvme.capacity = ByteSize::mib(4);
     options.config.archive.durable = Some(false);
     run_script_once(options, async |scenario| {
@@ -221,7 +258,7 @@ fn fill_tier_before_write_back(mut options: ClusterOptions) -> Result<()> {
 /// The devices report free space, so only the first failed write shows that they are full.
 #[test]
 fn full_devices_refuse_small_commits_once_the_nodes_have_noticed() -> Result<()> {
-    run_unlocated_script(async |scenario| {
+    run_inline_script(async |scenario| {
         scenario.write_turns().await?;
         scenario.cluster.list_machines().iter().for_each(|m| m.get_storage().set_full(true));
         let first_commit =
@@ -238,7 +275,7 @@ fn full_devices_refuse_small_commits_once_the_nodes_have_noticed() -> Result<()>
 
 #[test]
 fn writer_that_overwrites_inline_values_does_not_fail_a_move() -> Result<()> {
-    run_unlocated_script(async |scenario| {
+    run_inline_script(async |scenario| {
         scenario.write_turn(0).await?;
         let (client, workload) =
             (scenario.connect_directly(scenario.find_leader()?)?, scenario.workload.clone());

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{DEFAULT_TENANT, Location, Tier, api};
 use tiermem_verify::history::CommitOutcome;
 use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
@@ -143,18 +142,13 @@ fn sweep_keeps_an_upload_that_is_not_referenced_yet() -> Result<()> {
 /// KAFKA-15351.
 #[test]
 fn new_leader_does_not_refer_to_a_pack_that_the_old_leader_deleted() -> Result<()> {
-    check_leader_change_after_pack_deletion(ClusterVersion::V5, 1)?;
-    check_leader_change_after_pack_deletion(ClusterVersion::V6, 1)?;
-    check_leader_change_after_pack_deletion(ClusterVersion::V6, 2)
+    check_leader_change_after_pack_deletion(1)?;
+    check_leader_change_after_pack_deletion(2)
 }
 
 /// Of the two followers that have seen the deletion, `current_count` reach the two outdated ones.
-fn check_leader_change_after_pack_deletion(
-    initial_version: ClusterVersion,
-    current_count: usize,
-) -> Result<()> {
-    let options = ClusterOptions { initial_version, ..ClusterOptions::new(0) };
-    run_script_with_options(options, async |scenario| {
+fn check_leader_change_after_pack_deletion(current_count: usize) -> Result<()> {
+    run_script_with_options(ClusterOptions::new(0), async |scenario| {
         let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
         scenario.commit(0, scenario.build_puts(&[(0, 1000)])).await?;
         scenario.move_group(0, Tier::Archive).await?;
@@ -168,7 +162,7 @@ fn check_leader_change_after_pack_deletion(
         ensure!(scenario.list_stored_packs().is_empty(), "the pack still exists");
         cluster.power_off(hit.machine);
         cluster.partition(&followers[2 + current_count..]);
-        if initial_version == ClusterVersion::V6 && current_count == 1 {
+        if current_count == 1 {
             // The three current voters have formed a core, of which a quorum needs two.
             check_no_stale_read(scenario, &followers, version).await?;
             cluster.partition(&[]);

@@ -16,6 +16,7 @@ mod clocks;
 mod cluster_copies;
 mod commits;
 mod compression;
+mod conversion;
 mod crashes;
 mod damping;
 mod devices;

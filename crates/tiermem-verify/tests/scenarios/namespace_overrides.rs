@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::limits::FIRST_GROUP_NAME;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Tier, api};
 use tiermem_verify::simulation::{Cluster, ClusterOptions, SimulatedClient};
@@ -189,10 +188,8 @@ fn ttl_that_the_first_shard_has_replaced_deletes_nothing() -> Result<()> {
 
 #[test]
 fn interrupted_change_reaches_a_later_shard_and_starts_its_ttl() -> Result<()> {
-    // With stamps, the TTL counts from the copy, which follows the change within 30 s.
-    check_interrupted_change(ClusterOptions::new(0), 596)?;
-    let initial_version = ClusterVersion::V5;
-    check_interrupted_change(ClusterOptions { initial_version, ..ClusterOptions::new(0) }, 570)
+    // The TTL counts from the copy, which follows the change within 30 s.
+    check_interrupted_change(ClusterOptions::new(0), 596)
 }
 
 fn check_interrupted_change(options: ClusterOptions, max_delay_seconds: u64) -> Result<()> {

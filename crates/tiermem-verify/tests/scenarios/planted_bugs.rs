@@ -132,18 +132,24 @@ fn script_catches_unfenced_write_back() -> Result<()> {
 
 #[test]
 fn script_catches_leaked_inline_row() -> Result<()> {
-    check_run(Bug::LeakedInlineRow, "unlocated_bytes", || run_inline_script(Scenario::write_turns))
+    check_run(Bug::LeakedInlineRow, "unlocated_bytes", || {
+        run_inline_script(inline_commits::overwrite_inline_payload)
+    })
 }
 
 #[test]
 fn script_catches_migrated_inline_payload() -> Result<()> {
-    let run = || run_inline_script(inline_commits::archive_inline_payloads);
+    let run = || run_inline_script(inline_commits::archive_inline_object);
     check_run(Bug::MigratedInlinePayload, "unlocated_bytes", run)
 }
 
 #[test]
 fn script_catches_unpinned_inline_read() -> Result<()> {
-    let run = || run_inline_script(inline_commits::overwrite_during_stream);
+    let run = || {
+        run_inline_script(async |scenario| {
+            inline_commits::overwrite_during_stream(scenario, true).await
+        })
+    };
     check_run(Bug::UnpinnedInlineRead, "has been collected", run)
 }
 

@@ -223,19 +223,6 @@ fn search_keeps_the_objects_that_it_does_not_return_out_of_the_archive() -> Resu
 }
 
 #[test]
-fn search_fields_are_refused_before_the_upgrade_is_finalized() -> Result<()> {
-    let mut options = ClusterOptions::new(0).with_compression();
-    options.initial_version = tiermem_proto::codec::version::ClusterVersion::V5;
-    run_script_once(options, async |scenario| {
-        let (service, request) =
-            (scenario.get_service(scenario.find_leader()?)?, build_commit(&create_model(1)));
-        let result = service.commit(DEFAULT_TENANT, &request).await;
-        ensure!(result.is_err_and(|error| error.message.contains("upgrade finalize")));
-        Ok(())
-    })
-}
-
-#[test]
 fn only_visible_embeddings_restrict_the_dimension_count() -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
         scenario.client.commit(build_commit(&create_model(1500))).await?;

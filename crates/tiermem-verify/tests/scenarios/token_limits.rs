@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, ensure};
 use tiermem_control::{AccessCommand, TokenLimits, TokenRecord};
 use tiermem_proto::DEFAULT_TENANT;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_verify::simulation::ClusterOptions;
 
 use crate::fixture::{run_script_with_options, sleep_seconds};
@@ -22,14 +21,10 @@ fn build_token(expiry_time_us: u8) -> TokenRecord {
 }
 
 #[test]
-fn limits_need_the_upgrade_and_survive_a_power_loss_and_a_restore() -> Result<()> {
-    let options = ClusterOptions { initial_version: ClusterVersion(5), ..ClusterOptions::new(1) };
-    run_script_with_options(options, async |scenario| {
+fn limits_survive_a_power_loss_and_a_restore() -> Result<()> {
+    run_script_with_options(ClusterOptions::new(1), async |scenario| {
         let cluster = &scenario.cluster;
         let service = cluster.get_control_service().context("no control leader")?;
-        let refusal = service.change_access(AccessCommand::CreateToken(build_token(10))).await;
-        ensure!(refusal.is_err_and(|error| error.message.contains("upgrade finalize")));
-        service.finalize_upgrade().await?;
         for expiry_time_us in [10, 11] {
             service.change_access(AccessCommand::CreateToken(build_token(expiry_time_us))).await?;
         }

@@ -15,7 +15,6 @@ use clap::Args;
 use futures::future::join_all;
 use tiermem_client::Client;
 use tiermem_client::api::{ClusterStatus, NodeStatus};
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
 
 use super::{defer_repairs, join_names, list_obstacles, wait_for_approval, wait_for_status};
 use crate::connection::Connection;
@@ -55,19 +54,11 @@ impl RestartArguments {
         let status =
             wait_for_approval(&client, self.zone_timeout, None, |_| Ok(Vec::new()), list_problems);
         let status = status.await.context("the cluster is not healthy")?;
-        let version = ClusterVersion(client.get_versions().await?.active_version);
-        let defers_repairs = version.supports(Feature::PLANNED_REPAIRS);
-        if !defers_repairs {
-            print_diagnostic(format!(
-                "at cluster version {version}, repairs start after cluster.failure_timeout"
-            ));
-        }
         let mut interrupted = pin!(listen_for_fatal_signals()?);
         for nodes in self.plan_batches(&status) {
             let (names, start_time) = (join_names(&nodes), Instant::now());
             print_diagnostic(format!("restarting {names}"));
-            let result =
-                self.restart_batch(&client, &nodes, defers_repairs, interrupted.as_mut()).await;
+            let result = self.restart_batch(&client, &nodes, interrupted.as_mut()).await;
             result.with_context(|| format!("cannot restart {names}"))?;
             print_line(format_args!("restarted {names} in {:.1?}", start_time.elapsed()))?;
         }
@@ -101,7 +92,6 @@ impl RestartArguments {
         &self,
         client: &Client,
         nodes: &[&NodeStatus],
-        defers_repairs: bool,
         mut interrupted: Pin<&mut impl Future<Output = Interrupted>>,
     ) -> Result<()> {
         let list_causes = |status: &ClusterStatus| {
@@ -112,9 +102,7 @@ impl RestartArguments {
             signal = interrupted.as_mut() => return Err(signal.into()),
             status = wait_for_status(client, self.zone_timeout, list_causes) => status?,
         };
-        if defers_repairs {
-            defer_repairs(client, nodes, self.zone_timeout).await?;
-        }
+        defer_repairs(client, nodes, self.zone_timeout).await?;
         let restart = async {
             let results = join_all(nodes.iter().map(|node| self.run_command(node))).await;
             results.into_iter().collect::<Result<()>>()?;
@@ -130,11 +118,8 @@ impl RestartArguments {
             signal = interrupted => Err(signal.into()),
             result = restart => result,
         };
-        match defers_repairs {
-            // A node that has failed to return needs its repair.
-            true => result.and(defer_repairs(client, nodes, Duration::ZERO).await),
-            false => result,
-        }
+        // A node that has failed to return needs its repair.
+        result.and(defer_repairs(client, nodes, Duration::ZERO).await)
     }
 
     async fn run_command(&self, node: &NodeStatus) -> Result<()> {

@@ -39,7 +39,6 @@ impl UnsyncedChanges {
             }
         }
         let Self { contents, created_entries, removed_entries, early_renames } = &mut changes;
-        contents.retain(|path| !path.ends_with("last-synced-batch")); // It is a lower bound.
         // An earlier manifest of the index has only the IDs of tables.
         removed_entries.retain(|path| !path.parent().is_some_and(|path| path.ends_with("index")));
         for paths in [contents, created_entries, removed_entries, early_renames] {

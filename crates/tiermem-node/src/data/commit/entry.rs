@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tiermem_proto::api::commit_request::Imported;
 use tiermem_proto::api::condition::Expected;
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{AgingTime, Result, api};
 use tiermem_shard::{Commit, Condition, Operation, TrimBound, WriteGuard};
@@ -14,11 +13,10 @@ use super::values::Value;
 use super::{CommitTarget, RequestIdentity};
 use crate::data::name_ranges::remove_overlaps;
 
-/// Returns the command for a shard at `version`, and the current time.
+/// Returns the command, and the current time.
 pub(super) fn create_commit(
     CommitTarget { node, group, scope, .. }: &CommitTarget,
     identity: RequestIdentity,
-    version: ClusterVersion,
     header: api::CommitRequest,
     values: Vec<Value>,
     Fences { call_id, cancelled_calls, observed_version, .. }: Fences,
@@ -48,7 +46,7 @@ pub(super) fn create_commit(
         ttl_start_time: map.convert_to_ttl_time(now_us),
         digest,
         map_version,
-        is_import: import_time.is_some() && version.supports(Feature::IMPORT_COMMITS),
+        is_import: import_time.is_some(),
         call_id,
         cancelled_calls,
         observed_version,

@@ -1,7 +1,6 @@
 //! The fields of a commit that keep delayed attempts from taking effect after later writes.
 
-use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{Error, GroupKey, Result, api, limits};
+use tiermem_proto::{GroupKey, Result, api, limits};
 use tiermem_shard::{
     Commit, Condition, RequestKey, create_outdated_error, may_depend_on_later_deletion,
     may_violate_absence, query,
@@ -32,15 +31,6 @@ impl Fences {
         let calls = std::mem::take(&mut header.cancelled_calls);
         let observed_version = header.observed_version.take();
         let confirmation_id = std::mem::take(&mut header.confirmation_id);
-        let version = node.member.check_index(shard.get_cluster_version())?;
-        if !version.supports(Feature::LATE_COMMIT_FENCES) {
-            return match calls.is_empty() {
-                true => Ok(Self::default()),
-                false => Err(Error::unavailable(format!(
-                    "the commit has cancelled_calls, but its shard is still at cluster version {version}"
-                ))),
-            };
-        }
         if let Some(observed_version) = observed_version.filter(|_| confirmation_id == 0) {
             let (rows, conditions) = (shard.take_snapshot().rows, convert_conditions(header));
             let result = may_depend_on_later_deletion(&rows, group, &conditions, observed_version);

@@ -22,12 +22,11 @@ mod values;
 use std::sync::Arc;
 
 use tiermem_holder::AttachmentReservation;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api, limits};
+use tiermem_proto::{Error, GroupKey, Result, api, limits};
 use tiermem_replica::Shard;
-use tiermem_shard::{WriteOutcome, accounting, query};
+use tiermem_shard::{accounting, query};
 
 pub(crate) use self::confirmation::{UnconfirmedCommits, confirm_commit};
 use self::fences::Fences;
@@ -37,7 +36,7 @@ use self::proposal::PreparedCommit;
 use self::staging::Staging;
 use self::values::Values;
 use super::caller::{Caller, TenantScope};
-use super::write::{convert_receipt, resolve_failure, resolve_request_id};
+use super::write::{resolve_failure, resolve_request_id};
 use crate::node::Node;
 use crate::quota::{CommitQuota, QuotaReservation};
 
@@ -121,7 +120,10 @@ impl PendingCommit {
     /// Whether the shard has a result for the request ID, with any digest.
     pub(super) fn has_recorded_result(&self) -> Result<bool> {
         let Some(id) = self.request_id else { return Ok(false) };
-        Ok(self.target.find_result(id, None)?.is_some())
+        let CommitTarget { node, shard, group, scope } = &self.target;
+        let key = scope.convert_request_id(id, group.as_bytes());
+        let result = query::get_request_result(&shard.take_snapshot().rows, key, None);
+        Ok(node.member.check_index(result)?.is_some())
     }
 
     /// Starts to write the full batches among the data of a stream.
@@ -146,26 +148,18 @@ impl PendingCommit {
     pub async fn finish(mut self, staging_error: Option<Error>) -> Result<api::CommitResponse> {
         let CommitTarget { node, shard, .. } = &self.target;
         let id = resolve_request_id(node, shard, self.request_id)?;
-        let unsorted =
-            RequestIdentity { id, digest: self.values.compute_digest(&self.header, None) };
-        let may_sort =
-            node.member.get_map().extension.cluster_version.supports(Feature::SORTED_DIGESTS);
-        let order = may_sort.then(|| sort_operations(&mut self.header));
-        let digest = self.values.compute_digest(&self.header, order.as_ref());
-        let reordered_target = (digest != unsorted.digest).then(|| self.target.clone());
-        let result =
-            self.commit_values(RequestIdentity { id, digest }, order.as_ref(), staging_error).await;
-        match reordered_target.zip(order) {
-            Some((target, order)) => target.restore_request_order(unsorted, &order, result),
-            None => result,
-        }
+        let order = sort_operations(&mut self.header);
+        let identity =
+            RequestIdentity { id, digest: self.values.compute_digest(&self.header, &order) };
+        let response = self.commit_values(identity, &order, staging_error).await?;
+        Ok(order.convert_response(response))
     }
 
-    /// `order` is that of the header, if it has been sorted.
+    /// `order` is that of the sorted header.
     async fn commit_values(
         mut self,
         identity: RequestIdentity,
-        order: Option<&ValueOrder>,
+        order: &ValueOrder,
         staging_error: Option<Error>,
     ) -> Result<api::CommitResponse> {
         let node_id = self.target.node.member.id;
@@ -188,9 +182,7 @@ impl PendingCommit {
                 );
             }
         };
-        if let Some(order) = order {
-            self.values.sort(order);
-        }
+        self.values.sort(order);
         let counting = match self.quota.take() {
             Some(quota) => Some((quota, self.measure_stored_bytes()?)),
             None => None,
@@ -244,7 +236,7 @@ impl PendingCommit {
             Box::pin(staging.start_batch(target, permit.flow, batch, values)).await?;
         }
         staging.complete_batches(0, values).await?;
-        last.compress_payloads(store, shard).await?;
+        last.compress_payloads(store).await?;
         // A deletion may leave a marker without a value, unless the device itself is full.
         let is_exempt = limits::is_deletion(header)
             || (limits::has_deletions(header) && !store.segments.is_limited_by_device());
@@ -289,45 +281,5 @@ impl PendingCommit {
         }
         let rows = shard.take_snapshot().rows;
         Ok(bytes + node.member.check_index(accounting::measure_creation(&rows, group))?)
-    }
-}
-
-impl CommitTarget {
-    fn find_result(
-        &self,
-        id: api::RequestId,
-        digest: Option<ContentDigest>,
-    ) -> Result<Option<WriteOutcome>> {
-        let key = self.scope.convert_request_id(id, self.group.as_bytes());
-        let result = query::get_request_result(&self.shard.take_snapshot().rows, key, digest);
-        self.node.member.check_index(result)
-    }
-
-    /// Converts the `result` of a commit that `order` has sorted. An attempt before cluster version 5
-    /// has stored its result under the `unsorted` identity, and in the order of the request.
-    fn restore_request_order(
-        &self,
-        unsorted: RequestIdentity,
-        order: &ValueOrder,
-        result: Result<api::CommitResponse>,
-    ) -> Result<api::CommitResponse> {
-        let converted = result.clone().map(|response| order.convert_response(response));
-        let may_differ = match (&result, &converted) {
-            (Ok(sorted), Ok(converted)) => sorted != converted,
-            _ => result.is_err_and(|error| error.detail.recorded),
-        };
-        match may_differ.then(|| self.find_result(unsorted.id, Some(unsorted.digest))) {
-            Some(Ok(Some(WriteOutcome::Duplicate(receipt)))) => Ok(convert_receipt(receipt)),
-            Some(Ok(Some(WriteOutcome::Refused(error))))
-                if error.kind() != ErrorKind::InvalidArgument =>
-            {
-                Err(error)
-            }
-            Some(Err(error)) => {
-                Err(Error::new(ErrorKind::OutcomeUnknown, error.message)
-                    .with_request_id(unsorted.id))
-            }
-            _ => converted,
-        }
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tiermem_admission::{FlowId, Resource};
 use tiermem_holder::{Pin, get_copy_count};
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
-use tiermem_proto::fault::{is_emulating_inline_commits, reach_failpoint};
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{AgingTime, Error, ErrorKind, Result, SegmentId, api};
 use tiermem_replica::{split_attachment, take_attachment};
 use tiermem_shard::{
@@ -20,9 +20,8 @@ use super::dram_update::DramUpdate;
 use super::entry::create_commit;
 use super::fences::Fences;
 use super::values::Values;
-use super::{CommitTarget, RequestIdentity, convert_receipt};
-use crate::data::ttl_start::TtlStart;
-use crate::data::write::propose_write;
+use super::{CommitTarget, RequestIdentity};
+use crate::data::write::{convert_receipt, propose_write};
 
 const MAX_COPY_ROUNDS: usize = 3;
 /// After this many confirmations, a commit has no `observed_version`, so that deletions cannot starve it.
@@ -60,19 +59,17 @@ impl<'a> PreparedCommit<'a> {
         let confirmation_id = fences.confirmation_id;
         let disputed_time = values.disputed_time.take();
         let (values, cached) = values.into_parts();
-        let (mut commit, now) = create_commit(target, identity, version, header, values, fences)?;
+        let (mut commit, now) = create_commit(target, identity, header, values, fences)?;
         let is_touch =
             !is_import && !tiermem_shard::is_deletion_of_absent_objects(&commit, version);
         commit.disputed_time = disputed_time;
         let needs_long_scan = has_ranges
             && member.check_index(query::needs_long_scan(&shard.take_snapshot().rows, &commit))?;
-        let is_inline =
-            is_emulating_inline_commits() && !version.supports(Feature::ATTACHED_PAYLOADS);
         Ok(Self {
             target,
             request_id: identity.id,
             version,
-            attachment: if is_inline { Bytes::new() } else { take_attachment(&mut commit) },
+            attachment: take_attachment(&mut commit),
             command: Command::Commit(commit),
             needs_long_scan,
             dram_update: DramUpdate { deletes_group, is_touch, cached, now },
@@ -84,16 +81,10 @@ impl<'a> PreparedCommit<'a> {
     /// Proposes the entry again with new copies while the shard refuses some of its locations.
     pub async fn propose(mut self) -> Result<api::CommitResponse> {
         let CommitTarget { node, shard, group, .. } = self.target;
-        let (version, request_id, mut pin) = (self.version, self.request_id, None);
+        let mut pin = None;
         for _ in 0..MAX_COPY_ROUNDS {
             let outcome = loop {
-                let ttl_start =
-                    TtlStart::prepare_commit(node, shard, version, request_id, &mut self.command);
-                let outcome = match ttl_start.await? {
-                    Some(ttl_start) => Box::pin(ttl_start.run_proposal(self.propose_once())).await,
-                    None => self.propose_once().await,
-                };
-                match outcome {
+                match self.propose_once().await {
                     Err(error) if self.confirmation_id != 0 && error.detail.shard_version != 0 => {
                         Box::pin(self.renew_observed_version(error.detail.shard_version)).await?;
                     }

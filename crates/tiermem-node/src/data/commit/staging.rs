@@ -60,7 +60,7 @@ impl Staging {
             let copy_bytes = cost * LOCAL_COPY_COUNT as u64;
             let permit = store.admission.admit_step(Resource::Bulk, flow, copy_bytes).await;
             let write_batch = async {
-                batch.compress_payloads(&store, &shard).await?;
+                batch.compress_payloads(&store).await?;
                 store.write_copies(&shard, &batch.writes, || ()).await
             };
             let locations = permit.run_work(write_batch).await;

@@ -9,7 +9,6 @@ use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
 use tiermem_proto::{Location, Result, api, codec};
-use tiermem_replica::Shard;
 use tiermem_search::EncodedDocument;
 use tiermem_shard::search::NewDocument;
 use tiermem_shard::{NewPayload, ObjectKind};
@@ -51,9 +50,9 @@ pub(super) struct Batch {
 
 impl Batch {
     /// Converts `writes` and `size_bytes` to stored bytes. It must precede any write of the batch.
-    pub async fn compress_payloads(&mut self, store: &PayloadStore, shard: &Shard) -> Result<()> {
+    pub async fn compress_payloads(&mut self, store: &PayloadStore) -> Result<()> {
         let payloads = self.writes.iter_mut().map(|write| &mut write.payload).collect();
-        self.uncompressed_sizes = store.compress_payloads(shard, payloads).await?;
+        self.uncompressed_sizes = store.compress_payloads(payloads).await?;
         self.size_bytes = self.writes.iter().map(|write| write.payload.data.len()).sum();
         Ok(())
     }
@@ -94,10 +93,10 @@ impl Values {
     ) -> Result<Self> {
         let (mut documents, mut disputed_time) = (Vec::new(), None);
         if request.puts.iter().any(|put| put.search.is_some()) {
-            let (CommitTarget { node, shard, .. }, flow) = (target, FlowId::of_tenant(tenant));
-            documents = Box::pin(encode_search_fields(node, shard, flow, request)).await?;
+            let (node, flow) = (&target.node, FlowId::of_tenant(tenant));
+            documents = Box::pin(encode_search_fields(node, flow, request)).await?;
             if !is_stream {
-                disputed_time = Box::pin(assign_write_times(node, shard, &mut documents)).await?;
+                disputed_time = Box::pin(assign_write_times(node, &mut documents)).await?;
             }
         }
         let defers_documents = documents.iter().any(|document| !document.has_write_time);
@@ -136,8 +135,7 @@ impl Values {
     pub(super) async fn queue_deferred_documents(&mut self, target: &CommitTarget) -> Result<()> {
         assert!(self.received.is_empty(), "received_bytes={}", self.received_bytes);
         let mut documents = std::mem::take(&mut self.deferred_documents);
-        self.disputed_time =
-            assign_write_times(&target.node, &target.shard, &mut documents).await?;
+        self.disputed_time = assign_write_times(&target.node, &mut documents).await?;
         for (index, encoded) in self.deferred_indexes.clone().into_iter().zip(documents) {
             let value = &mut self.values[index];
             let undated = value.document.replace(encoded.document);
@@ -225,15 +223,13 @@ impl Values {
         self.received_bytes = 0;
     }
 
-    /// `order` is that of `header`, if it has just been sorted.
+    /// `order` is that of `header`, which has just been sorted.
     pub(super) fn compute_digest(
         &mut self,
         header: &api::CommitRequest,
-        order: Option<&ValueOrder>,
+        order: &ValueOrder,
     ) -> ContentDigest {
-        if let Some(order) = order {
-            order.sort_values(&mut self.hashers);
-        }
+        order.sort_values(&mut self.hashers);
         ContentDigest::of_commit(header, &self.hashers)
     }
 

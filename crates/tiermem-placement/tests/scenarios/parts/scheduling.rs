@@ -7,7 +7,6 @@ use tiermem_placement::parts::plan_prefetch;
 use tiermem_placement::reconciler::upload_batching::UploadBatcher;
 use tiermem_placement::{ArchiveLatencyFilter, Policy};
 use tiermem_proto::AgingTime;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_shard::{Command, DurableTier, OverrideAddress, Target};
 
 use super::{Fixture, MEGABYTE};
@@ -199,20 +198,15 @@ fn import_under_a_target_is_demoted_when_that_is_removed() {
 }
 
 #[test]
-fn due_time_is_suspended_only_from_cluster_version_5() {
-    for (version, expected) in
-        [(ClusterVersion::default(), None), (ClusterVersion::V5, Some(AgingTime::NEVER))]
-    {
-        let mut fixture = Fixture::new(&Config::default());
-        fixture.shard.cluster_version = version;
-        let file = fixture.put_objects(1, MEGABYTE);
-        fixture.set_target(None, Some(Target::PinNvme));
-        for target in [Some(Target::PinNvme), None] {
-            fixture.set_target(Some(&file[0]), target);
-        }
-        fixture.advance_time(SECOND);
-        assert_eq!(fixture.list_slices(&file)[0].payload.extension.due_time, expected);
+fn due_time_is_suspended_once_the_target_is_removed() {
+    let mut fixture = Fixture::new(&Config::default());
+    let file = fixture.put_objects(1, MEGABYTE);
+    fixture.set_target(None, Some(Target::PinNvme));
+    for target in [Some(Target::PinNvme), None] {
+        fixture.set_target(Some(&file[0]), target);
     }
+    fixture.advance_time(SECOND);
+    assert_eq!(fixture.list_slices(&file)[0].payload.extension.due_time, Some(AgingTime::NEVER));
 }
 
 #[test]

@@ -1,136 +1,131 @@
-//! The file operations of raft-engine, which tolerate the deletion of files that await reuse.
+//! Checks the files of raft-engine for the damage that its recovery would not report.
+//!
+//! ```text
+//! file:  magic, format version u64, alignment u64, batches
+//! batch: length << 8 | compression u64, items offset u64, [entries, CRC], items, CRC ^ sequence
+//! ```
+//!
+//! The integers of the headers are big-endian. The checksums are little-endian CRC-32. The recovery of an
+//! earlier release may have emptied a file and given it a header of version 1, whose batches have no sequence.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File, OpenOptions};
-use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::{fs, io};
 
-use parking_lot::Mutex;
-use raft_engine::env::{FileSystem, Permission};
-use raft_engine::internals::parse_reserved_file_name;
+use bytes::Buf;
+use raft_engine::Error;
+use raft_engine::internals::{FileId, FileNameExt, LogQueue};
 
-use super::descriptors::open_with_free_descriptors;
-use super::file::{FileCursor, LogFile};
-use crate::disk::SpaceReserve;
+use crate::failure::create_stray_file_error;
 
-pub(super) type Engine = raft_engine::Engine<LogFileSystem>;
+const BATCH_HEADER_BYTES: usize = 16;
+/// The header of every new file: magic, version 2 and alignment.
+pub(super) const FILE_HEADER: &[u8] =
+    b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0";
+const VERSION_1_HEADER: &[u8] =
+    b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x01";
 
-pub(super) struct LogFileSystem {
-    recovery: Mutex<Option<Recovery>>,
-    reserve: Arc<SpaceReserve>,
-}
+/// Each queue, with the name that hides its unused last file from the engine.
+pub(super) const UNUSED_FILE_NAMES: [(LogQueue, &str); 2] =
+    [(LogQueue::Append, "unused-append-file"), (LogQueue::Rewrite, "unused-rewrite-file")];
 
-struct Recovery {
-    /// The engine silently skips a file whose status it cannot read.
-    unopened_paths: BTreeSet<PathBuf>,
-    files: Vec<LogFile>,
-}
-
-impl LogFileSystem {
-    /// Starts the recovery of the files `paths`. They stay unchanged until [`Self::finish_recovery`].
-    pub fn start_recovery(paths: BTreeSet<PathBuf>, reserve: Arc<SpaceReserve>) -> Self {
-        Self {
-            recovery: Mutex::new(Some(Recovery { unopened_paths: paths, files: Vec::new() })),
-            reserve,
+/// Lists the files of both queues, by sequence number. It refuses a name on which the engine
+/// panics, or which it takes for a second file with the same number.
+pub(super) fn list_log_files(directory: &Path) -> io::Result<Vec<(FileId, PathBuf)>> {
+    let mut files = Vec::new();
+    for file in fs::read_dir(directory)? {
+        let (name, path) = file.map(|file| (file.file_name(), file.path()))?;
+        match name.to_str().filter(|name| name.is_ascii()).map(FileId::parse_file_name) {
+            Some(Some(id)) if *id.build_file_name() == name => files.push((id, path)),
+            Some(None) => {}
+            _ => return Err(create_stray_file_error(&path)),
         }
     }
+    files.sort_by_key(|(id, _)| id.seq);
+    Ok(files)
+}
 
-    /// Fails if a read of the recovery has failed, so that its result proves nothing.
-    pub fn check_reads(&self) -> io::Result<()> {
-        self.recovery.lock().iter().flat_map(|r| &r.files).try_for_each(LogFile::check_reads)
-    }
+/// Reads the files that the engine must recover, by path.
+pub(super) fn read_log_files(directory: &Path) -> Result<Vec<(PathBuf, Vec<u8>)>, Error> {
+    hide_unused_files(directory)?;
+    let read_file = |(id, path): (FileId, PathBuf)| {
+        let content = fs::read(&path)?;
+        // The engine would drop these batches. The sync marker detects that in the append queue.
+        if id.queue == LogQueue::Rewrite
+            && content.len() > FILE_HEADER.len()
+            && strip_header(&content, id).is_none()
+        {
+            return Err(Error::Corruption(format!("{} has an invalid header", path.display())));
+        }
+        Ok((path, content))
+    };
+    list_log_files(directory)?.into_iter().map(read_file).collect()
+}
 
-    /// Fails if the recovery has skipped a file.
-    pub fn check_opened_files(&self) -> io::Result<()> {
-        match self.recovery.lock().as_ref().and_then(|recovery| recovery.unopened_paths.first()) {
-            Some(path) => {
-                Err(io::Error::other(format!("cannot open {} as a regular file", path.display())))
+/// Renames the last file of each queue if it has no batch. After a failed rotation the engine has
+/// continued in the previous file, whose unwritten tail it tolerates only in the last one.
+fn hide_unused_files(directory: &Path) -> io::Result<()> {
+    for (queue, unused_name) in UNUSED_FILE_NAMES {
+        let mut files = list_log_files(directory)?;
+        files.retain(|(id, _)| id.queue == queue);
+        let [.., (previous, _), (last, path)] = &files[..] else { continue };
+        let is_unused = match queue {
+            // A reused file has old batches. The sync marker detects a damaged first batch.
+            LogQueue::Append => !starts_with_valid_batch(&fs::read(path)?, *last),
+            LogQueue::Rewrite => {
+                path.metadata()?.len() <= FILE_HEADER.len() as u64 && fs::read(path)? != FILE_HEADER
             }
-            None => Ok(()),
+        };
+        if is_unused && previous.seq + 1 == last.seq {
+            fs::rename(path, directory.join(unused_name))?;
         }
     }
-
-    /// Applies the truncations of the recovery, and syncs all files.
-    pub fn finish_recovery(&self) -> io::Result<()> {
-        let recovery = self.recovery.lock().take();
-        recovery.iter().flat_map(|recovery| &recovery.files).try_for_each(LogFile::finish_recovery)
-    }
-
-    fn open_file(&self, path: &Path, options: &OpenOptions) -> io::Result<LogFile> {
-        let file = open_with_free_descriptors(|| self.reserve.run_write(|| options.open(path)))?;
-        let mut recovery = self.recovery.lock();
-        let is_rewrite_file = path.extension().is_some_and(|extension| extension == "rewrite");
-        let file = LogFile::new(file, is_rewrite_file, recovery.is_some());
-        if let Some(recovery) = &mut *recovery {
-            recovery.unopened_paths.remove(path);
-            recovery.files.push(file.clone());
-        }
-        Ok(file)
-    }
+    Ok(())
 }
 
-impl FileSystem for LogFileSystem {
-    type Handle = LogFile;
-    type Reader = FileCursor;
-    type Writer = FileCursor;
+/// Returns the batches in `content`, the start of the file `id`, and the signature with which their
+/// checksums are combined. It is `None` if the header is invalid.
+fn strip_header(content: &[u8], id: FileId) -> Option<(&[u8], u32)> {
+    let signed = content.strip_prefix(FILE_HEADER).map(|batches| (batches, id.seq as u32));
+    signed.or_else(|| Some((content.strip_prefix(VERSION_1_HEADER)?, 0)))
+}
 
-    /// An erasure deletes the files that await reuse, but cannot remove them from the list of the
-    /// engine. A rotation then gets a new file, and a shutdown has nothing to reserve.
-    fn reuse<P: AsRef<Path>>(&self, source: P, target: P) -> io::Result<()> {
-        let target_name = target.as_ref().file_name().and_then(|name| name.to_str());
-        let is_shutdown = target_name.and_then(parse_reserved_file_name).is_some();
-        match fs::rename(source.as_ref(), target.as_ref()) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            Err(_) if !is_shutdown => self.create(target).map(drop),
-            _ => Ok(()),
-        }
-    }
+fn measure_valid_batch(bytes: &[u8], signature: u32) -> Option<usize> {
+    let mut header = bytes.get(..BATCH_HEADER_BYTES)?;
+    let (length_and_compression, items_offset) = (header.get_u64(), header.get_u64() as usize);
+    let length = (length_and_compression >> 8) as usize;
+    let entries = bytes.get(BATCH_HEADER_BYTES..items_offset)?;
+    let items = bytes.get(items_offset..length)?;
+    let is_valid = length_and_compression as u8 == 0
+        && (entries.is_empty() || has_checksum(entries, 0))
+        && has_checksum(items, signature);
+    is_valid.then_some(length)
+}
 
-    /// A failed rotation may have left a reused file at `path`, with entries that await erasure.
-    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Self::Handle> {
-        self.check_opened_files()?;
-        let mut options = File::options();
-        self.open_file(path.as_ref(), options.read(true).write(true).create(true).truncate(true))
-    }
+fn has_checksum(block: &[u8], signature: u32) -> bool {
+    block.split_last_chunk().is_some_and(|(data, checksum)| {
+        crc32fast::hash(data) ^ signature == u32::from_le_bytes(*checksum)
+    })
+}
 
-    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Self::Handle> {
-        let is_writable = permission == Permission::ReadWrite;
-        self.open_file(path.as_ref(), File::options().read(true).write(is_writable))
-    }
-
-    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        fs::remove_file(path)
-    }
-
-    fn rename<P: AsRef<Path>>(&self, source: P, target: P) -> io::Result<()> {
-        fs::rename(source, target)
-    }
-
-    fn new_reader(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Reader> {
-        Ok(FileCursor { handle, offset: 0, reserve: self.reserve.clone() })
-    }
-
-    fn new_writer(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Writer> {
-        self.new_reader(handle)
-    }
+/// Whether `content` has a valid header, followed by a batch that was written to the file `id`.
+fn starts_with_valid_batch(content: &[u8], id: FileId) -> bool {
+    strip_header(content, id)
+        .is_some_and(|(batches, signature)| measure_valid_batch(batches, signature).is_some())
 }
 
 #[cfg(test)]
-mod tests {
+mod fuzzing {
     use super::*;
 
     #[test]
-    fn reuse_of_a_deleted_file_succeeds() {
-        let directory = tempfile::tempdir().unwrap();
-        let source = directory.path().join("0000000000000001.raftlog");
-        let cases =
-            [("0000000000000009.raftlog", true), ("0000000000000001.raftlog.reserved", false)];
-        for (target_name, is_created) in cases {
-            let target = directory.path().join(target_name);
-            let files = LogFileSystem::start_recovery([].into(), Arc::default());
-            files.reuse(&source, &target).unwrap();
-            assert_eq!(target.exists(), is_created, "target: {target_name}");
-        }
+    fn fuzz_log_file() {
+        let append_checksum = |data: &[u8]| [data, &crc32fast::hash(data).to_le_bytes()].concat();
+        let (entries, items) = (append_checksum(b"entries"), append_checksum(b"items"));
+        let items_offset = (BATCH_HEADER_BYTES + entries.len()) as u64;
+        let header = [(items_offset + items.len() as u64) << 8, items_offset].map(u64::to_be_bytes);
+        let batch = [header.as_flattened(), &entries, &items].concat();
+        tiermem_fuzz::fuzz_bytes(&[[FILE_HEADER, &batch, &batch].concat()], |input| {
+            starts_with_valid_batch(input, FileId::new(LogQueue::Append, 0))
+        });
     }
 }

@@ -11,7 +11,7 @@ fn create_data(index: u64) -> Vec<u8> {
 
 /// Returns a log with `entry_count` entries in one frame each. Its marker covers none of them.
 async fn create_log(entry_count: u64) -> Arc<SimulatedLog> {
-    let log = create_converted_log().await;
+    let log = create_prepared_log().await;
     for index in 1..=entry_count {
         log.sync(append_entry(&*log, index, &create_data(index))).await.unwrap();
     }
@@ -49,7 +49,7 @@ async fn later_frames_or_the_marker_tell_damage_from_a_torn_write() {
 
 #[tokio::test(start_paused = true)]
 async fn marker_follows_each_sync() {
-    let log = create_converted_log().await;
+    let log = create_prepared_log().await;
     let _maintenance = start_maintenance(&log);
     for index in 1..=3 {
         log.sync(append_entry(&*log, index, &create_data(index))).await.unwrap();

@@ -1,5 +1,6 @@
 //! Tests of [`DiskLog`] on a simulated disk. Those with real files are in `tests/` of the crate.
 
+mod conversion;
 mod damage;
 mod power_losses;
 mod writes;
@@ -120,12 +121,11 @@ fn start_maintenance(log: &Arc<SimulatedLog>) -> AbortOnDropHandle<Result<()>> {
     ))
 }
 
-/// Returns a converted log with prepared files, whose maintenance has stopped.
-async fn create_converted_log() -> Arc<SimulatedLog> {
+/// Returns a log with prepared files, whose maintenance has stopped.
+async fn create_prepared_log() -> Arc<SimulatedLog> {
     let log = Arc::new(SimulatedLog::new(1, FILE_BYTES));
     let _maintenance = start_maintenance(&log);
     sleep(Duration::from_secs(2)).await;
-    assert!(log.format_5_log.logs.lock().is_none());
     log
 }
 

@@ -1,4 +1,4 @@
-//! Power losses at random times, during concurrent writes, the conversion, rewrites, purges and scrubs.
+//! Power losses at random times, during concurrent writes,  rewrites, purges and scrubs.
 
 use std::collections::BTreeSet;
 
@@ -56,8 +56,7 @@ async fn log_recovers_a_prefix_after_each_power_loss() {
                 sleep(duration).await;
                 let state = log.log.state.lock();
                 let steps = [
-                    ("conversion", !state.files.is_empty() && !state.is_converted()),
-                    ("rewrite", state.is_converted() && log.log.rewrite_lock.try_lock().is_err()),
+                    ("rewrite", log.log.rewrite_lock.try_lock().is_err()),
                     ("change of files", log.log.directory_lock.try_lock().is_err()),
                     ("overlapping writes", state.sealed_number > state.durable.number + 1),
                 ];
@@ -74,5 +73,5 @@ async fn log_recovers_a_prefix_after_each_power_loss() {
             assert_eq!(take_violation(), None, "seed={seed}, boot_index={boot_index}");
         }
     }
-    assert_eq!(interrupted_steps.len(), 4, "{interrupted_steps:?}");
+    assert_eq!(interrupted_steps.len(), 3, "{interrupted_steps:?}");
 }

@@ -7,8 +7,8 @@ use super::*;
 use crate::log::disk_log::MAX_WRITES_IN_FLIGHT;
 
 #[tokio::test(start_paused = true)]
-async fn log_meets_contract_before_and_after_its_conversion() {
-    for mut log in [Arc::new(SimulatedLog::new(1, FILE_BYTES)), create_converted_log().await] {
+async fn log_meets_contract_with_and_without_prepared_files() {
+    for mut log in [Arc::new(SimulatedLog::new(1, FILE_BYTES)), create_prepared_log().await] {
         for (seed, (case_name, batch, expected)) in (2..).zip(list_contract_cases()) {
             log.sync(log.append(batch)).await.unwrap();
             log = cut_power(&log, seed);
@@ -18,17 +18,8 @@ async fn log_meets_contract_before_and_after_its_conversion() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn log_without_maintenance_writes_only_format_5() {
-    let log = SimulatedLog::new(1, FILE_BYTES);
-    log.sync(append_entry(&log, 1, b"data")).await.unwrap();
-    log.purge(&Scheduler::default()).await.unwrap();
-    assert_eq!(read_files(&log).await, Files::new());
-    assert_eq!(*log.format_5_log.logs.lock(), log.load().ok());
-}
-
-#[tokio::test(start_paused = true)]
 async fn batches_behind_the_writes_in_flight_share_one_frame() {
-    let log = create_converted_log().await;
+    let log = create_prepared_log().await;
     let start = log.get_durable_position();
     let syncs = (1..=20).map(|index| {
         let log = &*log;
@@ -41,7 +32,7 @@ async fn batches_behind_the_writes_in_flight_share_one_frame() {
 
 #[tokio::test(start_paused = true)]
 async fn write_of_a_cancelled_sync_is_completed_by_the_next_one() {
-    let log = create_converted_log().await;
+    let log = create_prepared_log().await;
     assert!(log.sync(append_entry(&*log, 1, b"data")).now_or_never().is_none());
     log.sync(append_entry(&*log, 2, b"data")).await.unwrap();
     assert_eq!(count_entries(&*cut_power(&log, 2)), 2);
@@ -49,7 +40,7 @@ async fn write_of_a_cancelled_sync_is_completed_by_the_next_one() {
 
 #[tokio::test(start_paused = true)]
 async fn sync_is_retried_after_a_full_disk_but_never_after_a_failed_fsync() {
-    let log = create_converted_log().await;
+    let log = create_prepared_log().await;
     log.get_disk().set_out_of_space(true);
     let position = append_entry(&*log, 1, b"data");
     for _ in 0..2 {
@@ -69,7 +60,7 @@ async fn sync_is_retried_after_a_full_disk_but_never_after_a_failed_fsync() {
 
 #[tokio::test(start_paused = true)]
 async fn batch_with_a_gap_is_never_written() {
-    let log = create_converted_log().await;
+    let log = create_prepared_log().await;
     log.sync(append_entry(&*log, 1, b"data")).await.unwrap();
     let result = log.sync(append_entry(&*log, 3, b"after the gap")).await;
     assert!(matches!(result, Err(StorageError::Fatal(_))), "{result:?}");
@@ -86,7 +77,7 @@ async fn write_short_lived_entries(log: &SimulatedLog, indexes: std::ops::Range<
 
 #[tokio::test(start_paused = true)]
 async fn files_are_reused_and_bounded_beside_an_idle_group() {
-    let log = create_converted_log().await;
+    let log = create_prepared_log().await;
     let _maintenance = start_maintenance(&log);
     log.append(vec![(ShardId(7), LogWrite::Append(create_entries(1..50, 1)))]);
     write_short_lived_entries(&log, 1..1500, 1).await;
@@ -101,7 +92,7 @@ async fn files_are_reused_and_bounded_beside_an_idle_group() {
 async fn purge_erases_active_obsolete_and_reused_files_also_after_an_interruption() {
     const ERASED: &[u8] = &[0xE5; 64];
     for interruption_ms in 0..80 {
-        let mut log = create_converted_log().await;
+        let mut log = create_prepared_log().await;
         let maintenance = start_maintenance(&log);
         write_short_lived_entries(&log, 1..100, ERASED[0]).await;
         append_entry(&*log, 100, ERASED);
@@ -122,36 +113,4 @@ async fn purge_erases_active_obsolete_and_reused_files_also_after_an_interruptio
         assert_eq!(find_bytes(&read_files(&copy).await, ERASED), None, "after {timeout:?}");
         assert_eq!(count_entries(&*copy), 1);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn conversion_survives_power_losses_between_its_attempts() {
-    for seed in 0..20 {
-        let log = Arc::new(SimulatedLog::new(seed, FILE_BYTES));
-        log.sync(log.append(vec![(SHARD, LogWrite::Append(create_entries(1..200, 1)))]))
-            .await
-            .unwrap();
-        let _maintenance = start_maintenance(&log);
-        let random = &mut <SmallRng as rand::SeedableRng>::seed_from_u64(seed);
-        while log.format_5_log.logs.lock().is_some() {
-            log.get_disk().set_out_of_space(random.random_bool(0.1));
-            sleep(Duration::from_millis(3)).await;
-            if log.log.rewrite_lock.try_lock().is_err() {
-                assert_eq!(count_entries(&*cut_power(&log, random.random())), 199);
-            }
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn conversion_waits_for_space_while_writes_continue() {
-    let log = Arc::new(SimulatedLog::new(1, FILE_BYTES));
-    log.get_disk().set_capacity_bytes(FILE_BYTES);
-    let _maintenance = start_maintenance(&log);
-    write_short_lived_entries(&log, 1..100, 1).await;
-    assert_eq!(read_files(&log).await, Files::new());
-    log.get_disk().set_capacity_bytes(1 << 30);
-    write_short_lived_entries(&log, 100..1000, 1).await;
-    assert!(log.format_5_log.logs.lock().is_none());
-    assert_eq!(count_entries(&*cut_power(&log, 2)), 20);
 }

@@ -1,7 +1,6 @@
 //! The backups and packs of the writes that an accepted loss, a restore or an older copy discards.
 
 use anyhow::{Context, Result, ensure};
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{KeyRange, PackId, Tier};
 use tiermem_storage::Payload;
 use tiermem_storage::pack::{PackBuilder, PackStore};
@@ -50,24 +49,11 @@ pub(super) async fn drop_backed_up_group(
     cluster.accept_payload_loss();
     cluster.skip_deletion_audits();
     (2..5).for_each(|machine| cluster.destroy(machine));
-    let version = scenario.get_service(0)?.get_map()?.extension.cluster_version;
-    let has_version_4 = version < ClusterVersion::V5;
-    if has_version_4 {
-        cluster.accept_entry_loss();
-    }
     let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
-    let request = api::DeclareLostRequest {
-        names,
-        accept_data_loss: true,
-        assume_no_other_quorum: version < ClusterVersion::V6,
-    };
+    let request =
+        api::DeclareLostRequest { names, accept_data_loss: true, assume_no_other_quorum: false };
     scenario.get_service(0)?.declare_lost(&request).await?;
     (0..3).for_each(|_| drop(cluster.add_machine()));
-    if has_version_4 {
-        // Survivors that have missed a claim count as a copy, which the new nodes do not join.
-        sleep_seconds(10).await;
-        scenario.get_service(0)?.take_archive_ownership().await?;
-    }
     scenario.wait_until_healthy().await?;
     Ok((max_time_us, expected))
 }
@@ -125,22 +111,7 @@ fn restored_parent_erases_its_unrestored_writes_in_a_pack_of_its_child() -> Resu
 
 #[test]
 fn older_copy_erases_the_later_writes_of_its_original() -> Result<()> {
-    check_erasure_in_older_copy(create_erasure_options())
-}
-
-#[test]
-fn older_copy_at_version_4_erases_the_later_writes_of_its_original_after_finalization() -> Result<()>
-{
-    let initial_version = ClusterVersion(4);
-    // The confirmation races with the ordinary collection of packs.
-    (0..16).try_for_each(|seed| {
-        let options = ClusterOptions { seed, initial_version, ..create_erasure_options() };
-        check_erasure_in_older_copy(options).with_context(|| format!("seed={seed}"))
-    })
-}
-
-fn check_erasure_in_older_copy(options: ClusterOptions) -> Result<()> {
-    run_script_with_options(options, async |scenario| {
+    run_script_with_options(create_erasure_options(), async |scenario| {
         let original = &scenario.cluster;
         original.create_backup().await?;
         original.power_off_all();
@@ -159,15 +130,6 @@ fn check_erasure_in_older_copy(options: ClusterOptions) -> Result<()> {
         sleep_seconds(30).await;
         ensure!(is_in_archive(scenario, &copy, 1).await?, "the archive lacks the group");
         get_leader_service(&copy, 0)?.take_archive_ownership().await?;
-        if original.options.initial_version < ClusterVersion::V5 {
-            let is_swept =
-                async || copy.get_ownership().is_some_and(|state| state.last_foreign_shard == 0);
-            wait_until("the foreign packs are swept", 60, is_swept).await?;
-            let service = get_leader_service(&copy, 0)?;
-            let error = service.erase(1).await.err().context("version 4 has accepted `erase`")?;
-            ensure!(error.message.contains("upgrade finalize"), "error: {error}");
-            service.finalize_upgrade().await?;
-        }
         force_erasure(&copy).await?;
         ensure!(!is_in_archive(scenario, &copy, 1).await?, "the archive has the group");
         copy.audit_copy()?;

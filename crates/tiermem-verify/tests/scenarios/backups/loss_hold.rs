@@ -1,6 +1,5 @@
 //! The start and the end of the hold on deletions that follows an accepted loss.
 
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BackupObjectKind, PackId, Tier};
 use tiermem_verify::simulation::{ArchiveFaults, ObjectFaults};
 
@@ -11,11 +10,11 @@ use crate::fixture::{run_script_once, sleep_seconds, wait_until};
 
 const RETENTION_SECONDS: u64 = 150;
 
-fn create_hold_options(initial_version: ClusterVersion) -> ClusterOptions {
+fn create_hold_options() -> ClusterOptions {
     let mut options = create_options(30, RETENTION_SECONDS);
     options.config.erasure.restart_hold = Duration::ZERO;
     options.config.scrub.metadata_interval = Duration::from_secs(30);
-    ClusterOptions { initial_version, ..options }
+    options
 }
 
 async fn wait_until_dropped_group_is_deleted(
@@ -41,7 +40,7 @@ fn slow_restore_does_not_shorten_its_hold() -> Result<()> {
 }
 
 fn check_hold_after_restore(load_seconds: u64) -> Result<()> {
-    run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
+    run_script_once(create_hold_options(), async |scenario| {
         let (max_time_us, expected) = drop_backed_up_group(scenario, true).await?;
         scenario.cluster.create_backup().await?;
         let breakpoint = scenario.breakpoints.set("Restore.before_admission");
@@ -61,37 +60,6 @@ fn check_hold_after_restore(load_seconds: u64) -> Result<()> {
         target.power_off_all();
         Ok(())
     })
-}
-
-#[test]
-fn loss_at_version_4_keeps_the_dropped_backups_for_their_retention() -> Result<()> {
-    for event in ["none", "restart", "finalization", "erasure"] {
-        run_script_once(create_hold_options(ClusterVersion(4)), async |scenario| {
-            let cluster = &scenario.cluster;
-            let (max_time_us, expected) = drop_backed_up_group(scenario, false).await?;
-            cluster.create_backup().await?;
-            if event == "finalization" {
-                get_leader_service(cluster, 0)?.finalize_upgrade().await?;
-            }
-            if matches!(event, "restart" | "finalization") {
-                cluster.power_off_all();
-                scenario.wait_until_healthy().await?;
-            }
-            sleep_seconds(RETENTION_SECONDS - 60).await;
-            check_backup_at(scenario, max_time_us, &expected).await?;
-            if event == "erasure" {
-                get_leader_service(cluster, 0)?.finalize_upgrade().await?;
-                force_erasure(cluster).await?;
-                ensure!(!is_in_archive(scenario, cluster, 1).await?, "the archive has the group");
-            }
-            let timeout_seconds =
-                if event == "erasure" { 2 * RETENTION_SECONDS } else { 3 * RETENTION_SECONDS };
-            wait_until_dropped_group_is_deleted(scenario, cluster, timeout_seconds).await?;
-            check_current_backup(scenario).await
-        })
-        .with_context(|| format!("event={event}"))?;
-    }
-    Ok(())
 }
 
 /// Makes the archive refuse a move, and all uploads for `seconds` after it.
@@ -122,7 +90,7 @@ async fn start_hold_with_default_policy(scenario: &Scenario) -> Result<(u64, Vec
 
 #[test]
 fn brief_refusals_without_uploads_between_them_keep_the_hold() -> Result<()> {
-    run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
+    run_script_once(create_hold_options(), async |scenario| {
         let (max_time_us, expected) = start_hold_with_default_policy(scenario).await?;
         for _ in 0..3 {
             fill_archive(scenario, 0).await?;
@@ -136,7 +104,7 @@ fn brief_refusals_without_uploads_between_them_keep_the_hold() -> Result<()> {
 
 #[test]
 fn refused_backups_name_the_hold_and_erasure_ends_it() -> Result<()> {
-    run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
+    run_script_once(create_hold_options(), async |scenario| {
         let (max_time_us, expected) = start_hold_with_default_policy(scenario).await?;
         let faults = ObjectFaults { max_upload_bytes: Some(100_000), ..Default::default() };
         scenario.cluster.archive.set_object_faults(faults);
@@ -162,7 +130,7 @@ fn refused_backups_name_the_hold_and_erasure_ends_it() -> Result<()> {
 #[test]
 fn archive_that_stays_full_keeps_the_hold() -> Result<()> {
     for accepts_small_uploads in [false, true] {
-        let mut options = create_hold_options(ClusterVersion::V5);
+        let mut options = create_hold_options();
         options.config.backup.retention = Duration::from_secs(600);
         run_script_once(options, async |scenario| {
             let (max_time_us, expected) = drop_backed_up_group(scenario, false).await?;

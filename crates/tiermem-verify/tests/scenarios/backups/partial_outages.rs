@@ -1,9 +1,7 @@
 //! Backups and restores while a shard, the control group or an archive service is unavailable.
 
-use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use tiermem_control::AccessCommand;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{DEFAULT_TENANT, ErrorKind, GroupKey, NodeId};
 
 use super::*;
@@ -186,77 +184,6 @@ fn restore_refuses_an_archive_without_one_of_its_services() -> Result<()> {
 }
 
 /// The archive of a build of cluster version 4 has no objects below `services/`.
-#[test]
-fn restore_refuses_an_archive_without_one_of_its_unregistered_services() -> Result<()> {
-    restore_without_unregistered_service(
-        false,
-        &[(0, "pass their number as --archive-service-count"), (2, "--archive-service-count is 2")],
-    )
-}
-
-/// BACKUP-36. A service whose volume is not mounted answers as an empty one.
-#[test]
-fn restore_refuses_an_unregistered_service_without_its_volume() -> Result<()> {
-    restore_without_unregistered_service(true, &[(2, "only 1 of the archive services")])
-}
-
-#[test]
-#[should_panic(expected = "result=Ok(())")] // BACKUP-36
-fn restore_refuses_too_low_a_count_of_unregistered_services() {
-    restore_without_unregistered_service(false, &[(1, "archive services")]).unwrap();
-}
-
-/// Each of `refusals` has an `archive_service_count`, and the expected text of its error.
-fn restore_without_unregistered_service(
-    lists_empty_service: bool,
-    refusals: &[(u32, &str)],
-) -> Result<()> {
-    let options =
-        ClusterOptions { initial_version: ClusterVersion(4), ..create_options(900, 3600) };
-    run_script_once(options, async |scenario| {
-        let source = &scenario.cluster;
-        scenario.write_turn(0).await?;
-        source.create_backup().await?;
-        let earlier_objects = source.archive.list_objects();
-        let appended = Arc::new(InMemory::new());
-        *source.appended_archive.lock() = Some(appended.clone());
-        source.power_off_all();
-        scenario.wait_until_healthy().await?;
-        for _ in 0..if lists_empty_service { 8 } else { 1 } {
-            scenario.write_turn(0).await?;
-            source.create_backup().await?;
-        }
-        let target = create_isolated_nodes(scenario);
-        let restart_with_service = |target: &Arc<Cluster>, service| {
-            target.power_off_all();
-            *target.appended_archive.lock() = Some(Arc::new(service));
-            target.heal();
-        };
-        if lists_empty_service {
-            let complete = create_isolated_nodes(scenario);
-            restart_with_service(&complete, appended.fork());
-            complete.restore(api::RestoreRequest { archive_service_count: 2, ..CLONE }).await?;
-            ensure!(
-                read_groups(scenario, &complete).await? == read_groups(scenario, source).await?
-            );
-            complete.power_off_all();
-            restart_with_service(&target, InMemory::new());
-        }
-        // The hashes of their paths may assign all later backup objects to the second service.
-        for object in target.archive.list_objects() {
-            if earlier_objects.iter().all(|earlier| earlier.location != object.location) {
-                target.archive.objects().delete(&object.location).await?;
-            }
-        }
-        for &(archive_service_count, expected) in refusals {
-            let request = api::RestoreRequest { archive_service_count, ..CLONE };
-            expect_refusal(&target, request, expected).await?;
-        }
-        target.power_off_all();
-        Ok(())
-    })
-}
-
 /// BACKUP-54
 #[test]
 fn accepted_loss_of_an_archive_service_restores_earlier_backups() -> Result<()> {

@@ -1,6 +1,5 @@
 //! `shard repair --accept-data-loss` in a shard that has halted before an upgrade.
 
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_storage::index::Direction;
 use tiermem_verify::simulation::{CopyKind, Slowdown};
 use tiermem_verify::workload::Store;
@@ -46,57 +45,42 @@ async fn halt_shard(cluster: &Arc<Cluster>, services: &[Arc<NodeService>]) -> Re
 }
 
 #[test]
-fn lossy_repair_of_a_shard_of_version_4_needs_a_finalized_map() -> Result<()> {
-    for initial_version in [ClusterVersion(4), ClusterVersion::V5, ClusterVersion::V6] {
-        let options = ClusterOptions { initial_version, ..ClusterOptions::new(0) };
-        run_script_once(options, async |scenario| {
-            // Only a twin continues after its audit has seen a damaged row.
-            sleep_seconds(10).await;
-            scenario.cluster.power_off_all();
-            let twin = scenario.cluster.create_copy(CopyKind::Identical);
-            twin.heal();
-            sleep_seconds(20).await;
-            let services = Vec::from_iter(
-                twin.list_machines().iter().filter_map(|machine| machine.get_service()),
-            );
-            let breakpoint = scenario.breakpoints.set("WriteBack.before_copies");
-            halt_shard(&twin, &services).await?;
-            drop(breakpoint);
+fn lossy_repair_uses_the_complete_rules_and_skips_versions() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        // Only a twin continues after its audit has seen a damaged row.
+        sleep_seconds(10).await;
+        scenario.cluster.power_off_all();
+        let twin = scenario.cluster.create_copy(CopyKind::Identical);
+        twin.heal();
+        sleep_seconds(20).await;
+        let services =
+            Vec::from_iter(twin.list_machines().iter().filter_map(|machine| machine.get_service()));
+        let breakpoint = scenario.breakpoints.set("WriteBack.before_copies");
+        halt_shard(&twin, &services).await?;
+        drop(breakpoint);
 
-            let mut request = api::RepairShardRequest {
-                shard_id: DATA_SHARD,
-                log_index: 0,
-                accept_data_loss: true,
-            };
-            if initial_version < ClusterVersion::V5 {
-                let error = services[0].repair_shard(request).await.err().context("no refusal")?;
-                ensure!(error.message.contains("upgrade finalize"), "error: {error}");
-                services[0].finalize_upgrade().await?;
-            }
-            wait_until("the shard is repaired", 60, async || {
-                let Ok(response) = services[0].repair_shard(request).await else { return false };
-                request.log_index = response.log_index;
-                response.halted_count == 0
-            })
-            .await?;
-            twin.wait_until_healthy(Duration::from_secs(60)).await?;
-            let repair_count = services[0].get_map()?.extension.complete_row_repairs.len();
-            let is_finalized = initial_version != ClusterVersion::V5;
-            ensure!(repair_count == usize::from(is_finalized));
-            for service in &services {
-                ensure!(list_row_keys(service, INLINE_PAYLOAD_TABLE)?.is_empty(), "a row remains");
-            }
-            let version = put_value(&twin).await?;
-            ensure!(version >> 32 == u64::from(is_finalized), "version={version} after the repair");
-            twin.audit_replicas()?;
-            let violation = tiermem_proto::fault::take_violation().unwrap_or_default();
-            ensure!(violation.contains("absent payload row"), "violation: {violation}");
-            twin.power_off_all();
-            Ok(())
+        let mut request =
+            api::RepairShardRequest { shard_id: DATA_SHARD, log_index: 0, accept_data_loss: true };
+        wait_until("the shard is repaired", 60, async || {
+            let Ok(response) = services[0].repair_shard(request).await else { return false };
+            request.log_index = response.log_index;
+            response.halted_count == 0
         })
-        .with_context(|| format!("initial_version={initial_version}"))?;
-    }
-    Ok(())
+        .await?;
+        twin.wait_until_healthy(Duration::from_secs(60)).await?;
+        let repair_count = services[0].get_map()?.extension.complete_row_repairs.len();
+        ensure!(repair_count == 1);
+        for service in &services {
+            ensure!(list_row_keys(service, INLINE_PAYLOAD_TABLE)?.is_empty(), "a row remains");
+        }
+        let version = put_value(&twin).await?;
+        ensure!(version >> 32 == 1, "version={version} after the repair");
+        twin.audit_replicas()?;
+        let violation = tiermem_proto::fault::take_violation().unwrap_or_default();
+        ensure!(violation.contains("absent payload row"), "violation: {violation}");
+        twin.power_off_all();
+        Ok(())
+    })
 }
 
 /// QUORUM-78. The votes of a replica wait for its earlier log writes.

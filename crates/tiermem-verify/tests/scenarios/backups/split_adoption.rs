@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, ensure};
 use tiermem_control::RESUME_STEP;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_storage::pack::PackStore;
 
 use super::discarded_histories::{back_up_ranges, copy_map_backup};
@@ -36,16 +35,6 @@ fn check_split_stays_dropped(options: ClusterOptions, number_step: u64) -> Resul
         clone.power_off_all();
         Ok(())
     })
-}
-
-/// A parent that resumes at cluster version 4 does not raise its counter.
-#[test]
-fn child_of_a_split_at_version_4_replaces_no_backup_of_its_parent() -> Result<()> {
-    let initial_version = ClusterVersion(4);
-    check_split_stays_dropped(
-        ClusterOptions { initial_version, ..create_options(900, 3600) },
-        RESUME_STEP,
-    )
 }
 
 /// An older copy that takes the ownership drops splits too, and raises no counter.

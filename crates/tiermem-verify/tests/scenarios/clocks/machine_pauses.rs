@@ -1,6 +1,5 @@
 //! Machines whose monotonic clock stops or jumps, so that their confirmed time is wrong.
 
-use super::ttl_starts::create_version_5_options;
 use super::*;
 use crate::fixture::run_script_once;
 
@@ -98,21 +97,16 @@ fn bounds_of_three_machines_include_the_pause_of_one() -> Result<()> {
 
 #[test]
 fn jump_of_a_monotonic_clock_deletes_no_group_and_no_request_result() -> Result<()> {
-    jump_after_commit(create_version_5_options(), 0)?;
-    // The jump follows the stamp, because an unstamped group would not expire by any clock.
-    jump_after_commit(ClusterOptions::new(0), 1)
-}
-
-fn jump_after_commit(options: ClusterOptions, delay_seconds: u64) -> Result<()> {
     for down_count in [0, 2] {
-        run_script_with_options(options.clone(), async |scenario| {
+        run_script_with_options(ClusterOptions::new(0), async |scenario| {
             set_namespace_ttl(scenario, 60 * SECOND_US).await?;
             let request = build_identified_put(scenario, "a")?;
             let response = scenario.client.commit(request.clone()).await?;
-            sleep_seconds(delay_seconds).await;
+            // The jump follows the stamp, because an unstamped group would not expire by any clock.
+            sleep_seconds(1).await;
             power_off_followers(scenario, down_count)?;
             shift_both_clocks(scenario, scenario.find_leader()?, 3600);
-            sleep_seconds(20 - delay_seconds).await;
+            sleep_seconds(19).await;
             ensure!(has_group(scenario, "a").await?, "down_count={down_count}: the TTL has ended");
             scenario.cluster.heal();
             expect_expiry(scenario, "a", 40).await?;

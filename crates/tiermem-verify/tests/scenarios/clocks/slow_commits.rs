@@ -2,7 +2,7 @@
 
 use tiermem_proto::GroupKey;
 
-use super::ttl_starts::{cancel_applied_commit, create_version_5_options, run_at_both_versions};
+use super::ttl_starts::cancel_applied_commit;
 use super::*;
 use crate::fixture::run_script_once;
 use crate::stalled_streams::restart_followers;
@@ -23,12 +23,7 @@ async fn commit_with_delay(
 
 #[test]
 fn replacement_of_copies_does_not_shorten_the_ttl() -> Result<()> {
-    replace_copies(create_version_5_options(), 5)?;
-    replace_copies(ClusterOptions::new(0), 0)
-}
-
-fn replace_copies(options: ClusterOptions, response_delay_seconds: u64) -> Result<()> {
-    run_script_with_options(options, async |scenario| {
+    run_script_with_options(ClusterOptions::new(0), async |scenario| {
         let [copies, new_copies, apply] =
             ["Commit.after_copies", "Commit.after_new_copies", "Commit.after_apply"]
                 .map(|name| scenario.breakpoints.set(name));
@@ -36,23 +31,10 @@ fn replace_copies(options: ClusterOptions, response_delay_seconds: u64) -> Resul
             let hit = copies.wait_for_hit().await?;
             restart_followers(scenario).await?;
             drop(hit);
-            for (breakpoint, delay_seconds) in [(new_copies, 40), (apply, response_delay_seconds)] {
+            for (breakpoint, delay_seconds) in [(new_copies, 40), (apply, 0)] {
                 let _hit = breakpoint.wait_for_hit().await?;
                 sleep_seconds(delay_seconds).await;
             }
-            Ok(())
-        })
-        .await
-    })
-}
-
-#[test]
-fn delay_after_the_proposal_does_not_shorten_a_ttl_without_a_stamp() -> Result<()> {
-    run_script_with_options(create_version_5_options(), async |scenario| {
-        let apply = scenario.breakpoints.set("Commit.after_apply");
-        commit_with_delay(scenario, async {
-            let _hit = apply.wait_for_hit().await?;
-            sleep_seconds(10).await;
             Ok(())
         })
         .await
@@ -112,7 +94,7 @@ fn commit_with_stalled_logs(
 
 #[test]
 fn slow_proposal_does_not_shorten_the_ttl() -> Result<()> {
-    run_at_both_versions(|options| commit_with_stalled_logs(options, 30, false))
+    commit_with_stalled_logs(ClusterOptions::new(0), 30, false)
 }
 
 #[test]
@@ -129,25 +111,23 @@ fn proposal_that_outlasts_the_ttl_does_not_shorten_it() -> Result<()> {
 /// Such an entry would write the name of the group to a log from which it may have been erased.
 #[test]
 fn slow_deletion_under_a_ttl_proposes_no_further_entry() -> Result<()> {
-    run_at_both_versions(|options| {
-        run_script_once(options, async |scenario| {
-            set_namespace_ttl(scenario, DAY_US).await?;
-            write_group(scenario, "a").await?;
-            let leader = scenario.get_service(scenario.find_leader()?)?;
-            let key = GroupKey::new(DEFAULT_TENANT, NAMESPACE, "a");
-            let shard = leader.get_node()?.replicas.find_key_leader(key.as_bytes())?;
-            let (namespace, group) = (NAMESPACE.into(), "a".into());
-            let request =
-                api::CommitRequest { namespace, group, delete_group: true, ..Default::default() };
-            let apply = scenario.breakpoints.set("Commit.after_apply");
-            let (response, index) = tokio::join!(leader.commit(DEFAULT_TENANT, &request), async {
-                let _hit = apply.wait_for_hit().await?;
-                sleep_seconds(10).await;
-                anyhow::Ok(shard.take_snapshot().applied.index)
-            });
-            response?;
-            ensure!(shard.take_snapshot().applied.index == index?);
-            Ok(())
-        })
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        set_namespace_ttl(scenario, DAY_US).await?;
+        write_group(scenario, "a").await?;
+        let leader = scenario.get_service(scenario.find_leader()?)?;
+        let key = GroupKey::new(DEFAULT_TENANT, NAMESPACE, "a");
+        let shard = leader.get_node()?.replicas.find_key_leader(key.as_bytes())?;
+        let (namespace, group) = (NAMESPACE.into(), "a".into());
+        let request =
+            api::CommitRequest { namespace, group, delete_group: true, ..Default::default() };
+        let apply = scenario.breakpoints.set("Commit.after_apply");
+        let (response, index) = tokio::join!(leader.commit(DEFAULT_TENANT, &request), async {
+            let _hit = apply.wait_for_hit().await?;
+            sleep_seconds(10).await;
+            anyhow::Ok(shard.take_snapshot().applied.index)
+        });
+        response?;
+        ensure!(shard.take_snapshot().applied.index == index?);
+        Ok(())
     })
 }

@@ -1,9 +1,8 @@
-//! Groups that wait for their stamp during disputes of clocks, splits, restores and an upgrade.
+//! Groups that wait for their stamp during disputes of clocks, splits and restores.
 
 use tiermem_verify::simulation::SimulatedClient;
 
 use super::machine_pauses::{power_off_followers, shift_both_clocks};
-use super::ttl_starts::create_version_5_options;
 use super::*;
 use crate::fixture::run_script_once;
 use crate::splits::build_split_after;
@@ -81,25 +80,6 @@ fn unstamped_groups_expire_after_a_split_and_after_a_restore() -> Result<()> {
         ensure!(result.as_ref().is_err_and(|e| e.kind() == ErrorKind::NotFound), "{result:?}");
         clone.power_off_all();
         Ok(())
-    })
-}
-
-#[test]
-fn upgrade_keeps_running_ttls_and_stamps_later_commits() -> Result<()> {
-    run_script_with_options(create_version_5_options(), async |scenario| {
-        let stamp = scenario.breakpoints.set(BEFORE_STAMP).wait_for_hit();
-        tokio::pin!(stamp);
-        set_namespace_ttl(scenario, 30 * SECOND_US).await?;
-        write_group(scenario, "before").await?;
-        write_group(scenario, "both").await?;
-        let early_stamp = tokio::time::timeout(Duration::from_secs(10), &mut stamp).await;
-        ensure!(early_stamp.is_err(), "a stamp was proposed at cluster version 5");
-        scenario.get_service(0)?.finalize_upgrade().await?;
-        sleep_seconds(5).await;
-        write_group(scenario, "both").await?;
-        stamp.await?;
-        tokio::try_join!(expect_expiry(scenario, "before", 15), expect_expiry(scenario, "both", 30))
-            .map(drop)
     })
 }
 

@@ -1,9 +1,6 @@
 //! The start of the TTL of a commit that follows a pause or a jump of clocks.
 
 use futures::FutureExt;
-use tiermem_proto::GroupKey;
-use tiermem_proto::codec::version::{ClusterVersion, get_supported_versions};
-use tiermem_shard::query;
 
 use super::machine_pauses::{
     pause_leader_without_election, power_off_followers, shift_both_clocks,
@@ -11,28 +8,13 @@ use super::machine_pauses::{
 use super::*;
 use crate::fixture::run_script_once;
 
-/// The options of a cluster whose leaders correct the start in a commit, because it has no stamps.
-pub(super) fn create_version_5_options() -> ClusterOptions {
-    ClusterOptions { initial_version: ClusterVersion::V5, ..ClusterOptions::new(0) }
-}
-
-/// Runs `test` with the options of a cluster without stamps, and of one with them.
-pub(super) fn run_at_both_versions(test: impl Fn(ClusterOptions) -> Result<()>) -> Result<()> {
-    [ClusterVersion::V5, get_supported_versions().max].into_iter().try_for_each(|initial_version| {
-        test(ClusterOptions { initial_version, ..ClusterOptions::new(0) })
-            .with_context(|| format!("initial_version={}", initial_version.0))
-    })
-}
-
 #[test]
 fn leader_that_keeps_its_term_during_a_pause_starts_no_ttl_in_the_past() -> Result<()> {
-    run_at_both_versions(|options| {
-        run_script_with_options(options, async |scenario| {
-            let leader = scenario.get_service(pause_leader_without_election(scenario).await?)?;
-            leader.commit(DEFAULT_TENANT, &build_put("a", "state", 100)).await?;
-            scenario.cluster.heal();
-            expect_expiry(scenario, "a", 30).await
-        })
+    run_script_with_options(ClusterOptions::new(0), async |scenario| {
+        let leader = scenario.get_service(pause_leader_without_election(scenario).await?)?;
+        leader.commit(DEFAULT_TENANT, &build_put("a", "state", 100)).await?;
+        scenario.cluster.heal();
+        expect_expiry(scenario, "a", 30).await
     })
 }
 
@@ -59,19 +41,17 @@ pub(super) async fn cancel_applied_commit(
 
 /// Cancels a commit to a resumed leader after its proposal, and retries it `retry_delay_seconds` later.
 fn retry_cancelled_commit(retry_delay_seconds: u64, crashes_leader: bool) -> Result<()> {
-    run_at_both_versions(|options| {
-        run_script_once(options, async |scenario| {
-            let machine = pause_leader_without_election(scenario).await?;
-            let issue_time_us = scenario.cluster.get_unix_time_us();
-            let request_id = Some(api::RequestId { issue_time_us, nonce_high: 0, nonce_low: 1 });
-            let request = api::CommitRequest { request_id, ..build_put("a", "state", 100) };
-            cancel_applied_commit(scenario, machine, &request, crashes_leader).await?;
-            scenario.cluster.heal();
-            sleep_seconds(retry_delay_seconds).await;
-            // The retry does not recreate an expired group.
-            scenario.client.commit(request).await?;
-            expect_expiry(scenario, "a", 30 - retry_delay_seconds).await
-        })
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let machine = pause_leader_without_election(scenario).await?;
+        let issue_time_us = scenario.cluster.get_unix_time_us();
+        let request_id = Some(api::RequestId { issue_time_us, nonce_high: 0, nonce_low: 1 });
+        let request = api::CommitRequest { request_id, ..build_put("a", "state", 100) };
+        cancel_applied_commit(scenario, machine, &request, crashes_leader).await?;
+        scenario.cluster.heal();
+        sleep_seconds(retry_delay_seconds).await;
+        // The retry does not recreate an expired group.
+        scenario.client.commit(request).await?;
+        expect_expiry(scenario, "a", 30 - retry_delay_seconds).await
     })
 }
 
@@ -92,18 +72,15 @@ fn commit_of_a_crashed_leader_does_not_expire_before_a_late_retry() -> Result<()
 
 /// Runs `commit` on the leader `machine` until it has its copies, then `before_pause`, and then pauses
 /// that machine for 35 s. No message reaches it until the commit has been proposed, so it applies no
-/// earlier entry, and the time in the commit is 35 s behind. `commit` is cancelled at that point if
-/// `cancels_before_apply` is set.
+/// earlier entry, and the time in the commit is 35 s behind.
 async fn commit_with_past_time(
     scenario: &Scenario,
     machine: usize,
     commit: impl Future<Output = Result<()>>,
     before_pause: impl Future<Output = Result<()>>,
-    cancels_before_apply: bool,
 ) -> Result<()> {
     const MAX_MESSAGE_DELAY: Duration = Duration::from_millis(50);
     let breakpoint = scenario.breakpoints.set("Commit.after_copies");
-    let (commit, abort_handle) = futures::future::abortable(commit);
     let pause = async {
         let hit = breakpoint.wait_for_hit().await?;
         before_pause.await?;
@@ -116,62 +93,15 @@ async fn commit_with_past_time(
         let bounds = scenario.get_service(machine)?.get_node()?.member.clock.estimate_bounds()?;
         let lag_us = scenario.cluster.get_unix_time_us() as i64 - bounds.latest_us as i64;
         ensure!(lag_us > 34 * SECOND_US, "the leader has noticed its pause: lag_us={lag_us}");
-        if cancels_before_apply {
-            abort_handle.abort();
-        }
         scenario.cluster.network.lock().cuts.clear();
         Ok(())
     };
-    tokio::try_join!(async { commit.await.unwrap_or(Ok(())) }, pause).map(drop)
+    tokio::try_join!(commit, pause).map(drop)
 }
 
-/// The start matters if an earlier entry, which the leader has not applied yet, sets a TTL.
 #[test]
-fn resumed_leader_without_stamps_raises_the_ttl_start_of_a_group_without_a_ttl() -> Result<()> {
-    for cancellation in ["none", "after_apply", "before_apply"] {
-        run_script_once(create_version_5_options().without_inline_commits(), async |scenario| {
-            let machine = scenario.find_leader()?;
-            write_group(scenario, "b").await?;
-            power_off_followers(scenario, 2)?;
-            let (leader, request) = (scenario.get_service(machine)?, build_put("a", "state", 100));
-            let commit = async {
-                match cancellation {
-                    "after_apply" => {
-                        cancel_applied_commit(scenario, machine, &request, false).await
-                    }
-                    _ => Ok(leader.commit(DEFAULT_TENANT, &request).await.map(drop)?),
-                }
-            };
-            let cancels_before_apply = cancellation == "before_apply";
-            commit_with_past_time(
-                scenario,
-                machine,
-                commit,
-                async { Ok(()) },
-                cancels_before_apply,
-            )
-            .await?;
-            let min_time_us = scenario.cluster.get_unix_time_us() - SECOND_US as u64;
-            if cancellation != "none" {
-                sleep_seconds(3).await;
-            }
-            let (node, group) = (leader.get_node()?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, "a"));
-            let rows = node.replicas.find_key_leader(group.as_bytes())?.take_snapshot().rows;
-            let start = query::get_group(&rows, &group)?.map(|record| record.ttl_start_time);
-            let min_start = Some(node.member.get_map().convert_to_ttl_time(min_time_us));
-            ensure!(
-                start >= min_start,
-                "cancellation={cancellation}: {start:?} precedes {min_start:?}"
-            );
-            scenario.cluster.heal();
-            Ok(())
-        })?;
-    }
-    Ok(())
-}
-
-fn commit_after_unapplied_ttl(options: ClusterOptions) -> Result<()> {
-    run_script_once(options.without_inline_commits(), async |scenario| {
+fn commit_of_a_crashed_leader_after_an_unapplied_ttl_does_not_expire_early() -> Result<()> {
+    run_script_once(ClusterOptions::new(0).without_inline_commits(), async |scenario| {
         let (machine, request) = (scenario.find_leader()?, build_put("a", "state", 100));
         write_group(scenario, "b").await?;
         power_off_followers(scenario, 2)?;
@@ -191,30 +121,15 @@ fn commit_after_unapplied_ttl(options: ClusterOptions) -> Result<()> {
             ensure!(call.now_or_never().is_none());
             Ok(())
         };
-        commit_with_past_time(scenario, machine, commit, propose_ttl, false).await?;
+        commit_with_past_time(scenario, machine, commit, propose_ttl).await?;
         scenario.cluster.heal();
         expect_expiry(scenario, "a", 30).await
     })
 }
 
-#[test]
-fn commit_of_a_crashed_leader_after_an_unapplied_ttl_does_not_expire_early() -> Result<()> {
-    commit_after_unapplied_ttl(ClusterOptions::new(0))
-}
-
-/// Its failure also shows that the script starts a TTL in the past.
-#[test]
-#[should_panic(expected = "the group has expired early")] // TIME-21
-fn commit_of_a_crashed_leader_does_not_expire_early_at_version_5() {
-    let result = commit_after_unapplied_ttl(create_version_5_options());
-    let is_early = result.as_ref().is_err_and(|error| error.is::<EarlyExpiry>());
-    assert!(!is_early, "the group has expired early");
-    result.unwrap();
-}
-
 /// Commits to groups with a TTL of 20 s right after a jump of the leader or a follower.
-fn commit_after_jump(options: ClusterOptions, is_leader: bool, down_count: usize) -> Result<()> {
-    run_script_once(options, async |scenario| {
+fn commit_after_jump(is_leader: bool, down_count: usize) -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
         set_namespace_ttl(scenario, 20 * SECOND_US).await?;
         let machine =
             if is_leader { scenario.find_leader()? } else { scenario.list_followers()?[3] };
@@ -235,16 +150,16 @@ fn commit_after_jump(options: ClusterOptions, is_leader: bool, down_count: usize
 
 #[test]
 fn jump_of_a_follower_starts_no_ttl_in_the_future() -> Result<()> {
-    run_at_both_versions(|options| commit_after_jump(options, false, 0))
+    commit_after_jump(false, 0)
 }
 
 #[test]
 fn jump_of_the_leader_starts_no_ttl_in_the_future() -> Result<()> {
-    run_at_both_versions(|options| commit_after_jump(options, true, 1))
+    commit_after_jump(true, 1)
 }
 
 #[test]
 fn jump_of_one_of_three_machines_starts_no_ttl_in_the_future() -> Result<()> {
-    commit_after_jump(ClusterOptions::new(0), false, 2)?;
-    commit_after_jump(ClusterOptions::new(0), true, 2)
+    commit_after_jump(false, 2)?;
+    commit_after_jump(true, 2)
 }

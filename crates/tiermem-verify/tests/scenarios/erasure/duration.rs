@@ -1,7 +1,6 @@
 //! The duration of an erasure depends neither on the history of the cluster nor on later activity.
 
 use futures::future::try_join_all;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_verify::workload::Store;
 
 use super::*;
@@ -63,9 +62,9 @@ fn erasure_finds_a_replayed_pack_among_many_removed_ones() -> Result<()> {
 }
 
 /// The retention of backups, which is an eighth of the deadline, exceeds the term of each leader.
-fn check_deadline_under_leader_restarts(initial_version: ClusterVersion) -> Result<()> {
-    let options = ClusterOptions { initial_version, ..create_deadline_options(320) };
-    run_script_once(options, async |scenario| {
+#[test]
+fn new_leader_resumes_the_pass() -> Result<()> {
+    run_script_once(create_deadline_options(320), async |scenario| {
         write_warm_groups(scenario).await?;
         scenario.delete_group(0).await?;
         let start_time = Instant::now();
@@ -79,17 +78,6 @@ fn check_deadline_under_leader_restarts(initial_version: ClusterVersion) -> Resu
         ensure!(kinds.is_empty(), "the group remains in {kinds:?}");
         Ok(())
     })
-}
-
-#[test]
-fn new_leader_resumes_the_pass() -> Result<()> {
-    check_deadline_under_leader_restarts(create_options().initial_version)
-}
-
-#[test]
-#[should_panic(expected = "erasure is behind its deadline")] // ERASE-35
-fn new_leader_resumes_the_pass_at_version_5() {
-    check_deadline_under_leader_restarts(ClusterVersion::V5).unwrap();
 }
 
 /// Deletes one of two objects that share a pack. `request_migration` then keeps their group busy, at

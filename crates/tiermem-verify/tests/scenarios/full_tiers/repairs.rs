@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Location, NodeId, PayloadId};
 
 use super::*;
-use crate::erasure::{find_bytes, poll_erasure};
+use crate::erasure::find_bytes;
 use crate::fixture::run_script_once;
 use crate::zone_outages::{get_status, has_condition, wait_for_status};
 
@@ -323,24 +322,18 @@ fn second_outage_above_ninety_percent_restores_health_and_replicas() -> Result<(
 /// SPACE-26
 #[test]
 fn substitutes_store_no_payload_twice() -> Result<()> {
-    for initial_version in [ClusterVersion::V6, ClusterVersion::V7] {
-        let options = ClusterOptions { initial_version, ..create_cluster_options(6) };
-        run_script_once(options, async |scenario| {
-            let namespaces = write_files(scenario, 340).await;
-            set_utilization(scenario, 0.91).await?;
-            start_outage(scenario, "late", 15_000).await?;
-            let initial_bytes = list_used_bytes(scenario)?;
-            end_outage(scenario).await;
-            find_copy_on_former_member(scenario)?;
-            check_no_growth(scenario, &initial_bytes).context("after the return")?;
-            if initial_version == ClusterVersion::V7 {
-                wait_for_erasure(scenario).await?;
-                check_no_growth(scenario, &initial_bytes).context("after the erasure")?;
-            }
-            delete_half_of_values(scenario, &namespaces).await
-        })?;
-    }
-    Ok(())
+    run_script_once(create_cluster_options(6), async |scenario| {
+        let namespaces = write_files(scenario, 340).await;
+        set_utilization(scenario, 0.91).await?;
+        start_outage(scenario, "late", 15_000).await?;
+        let initial_bytes = list_used_bytes(scenario)?;
+        end_outage(scenario).await;
+        find_copy_on_former_member(scenario)?;
+        check_no_growth(scenario, &initial_bytes).context("after the return")?;
+        wait_for_erasure(scenario).await?;
+        check_no_growth(scenario, &initial_bytes).context("after the erasure")?;
+        delete_half_of_values(scenario, &namespaces).await
+    })
 }
 
 /// SPACE-26: a segment with waiting copies must still return the space of its overwritten values.
@@ -365,33 +358,6 @@ fn substitutes_compact_segments_with_waiting_copies() -> Result<()> {
             "initial_bytes={initial_bytes}, late_bytes={late_bytes}, used_bytes={used_bytes}"
         );
         check_no_new_holders(scenario, &initial_holders)?;
-        delete_half_of_values(scenario, &namespaces).await
-    })
-}
-
-/// ERASE-54
-#[test]
-fn moves_that_block_an_erasure_are_reported_until_the_upgrade_is_finalized() -> Result<()> {
-    let options =
-        ClusterOptions { initial_version: ClusterVersion::V6, ..create_cluster_options(6) };
-    run_script_once(options, async |scenario| {
-        let namespaces = write_files(scenario, 340).await;
-        set_utilization(scenario, 0.95).await?;
-        start_outage(scenario, "late", 1000).await?;
-        end_outage(scenario).await;
-        let lacks_space = |status: &api::ClusterStatus| {
-            !status.healthy && has_condition(status, "repair_lacks_space")
-        };
-        wait_for_status(scenario, "the moves are reported", lacks_space).await?;
-        delete_value(scenario, "late-99").await?;
-        poll_erasure(scenario).await;
-        sleep_seconds(30).await;
-
-        scenario.get_service(0)?.finalize_upgrade().await?;
-        wait_for_deferred_moves(scenario).await?;
-        wait_for_erasure(scenario).await?;
-        let kinds = find_bytes(scenario, format_marker("late-99").as_bytes()).await?;
-        ensure!(kinds.is_empty(), "the value remains in {kinds:?}");
         delete_half_of_values(scenario, &namespaces).await
     })
 }

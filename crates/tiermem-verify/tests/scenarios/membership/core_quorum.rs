@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_verify::simulation::ClusterOptions;
 
 use super::{declare_lost, ensure_unavailable, wait_for_replacement};
-use crate::fixture::{
-    DATA_SHARD, Scenario, run_script, run_script_once, run_script_with_options, sleep_seconds,
-};
+use crate::fixture::{DATA_SHARD, Scenario, run_script, run_script_once, sleep_seconds};
 
 const CORE: [usize; 3] = [0, 1, 2];
 const ABSENT: [usize; 2] = [3, 4];
@@ -235,17 +232,5 @@ fn declaration_resumes_a_group_that_has_lost_two_voters_of_its_core() -> Result<
         scenario.read(0).await?;
         CORE[..2].iter().for_each(|_| drop(scenario.cluster.add_machine()));
         Ok(())
-    })
-}
-
-/// A build of that version could not apply the entry.
-#[test]
-fn cluster_version_5_forms_no_core() -> Result<()> {
-    let options = ClusterOptions { initial_version: ClusterVersion::V5, ..ClusterOptions::new(0) };
-    run_script_with_options(options, async |scenario| {
-        form_core(scenario).await?;
-        scenario.cluster.power_off(2);
-        scenario.cluster.power_on(2);
-        ensure_unavailable(scenario, &CORE, 5).await
     })
 }

@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::api;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_verify::simulation::ClusterOptions;
 
 use super::outdated_survivors::OUTAGE;
@@ -292,18 +291,28 @@ fn accepted_loss_spares_a_shard_that_moves_during_the_command() -> Result<()> {
     })
 }
 
+/// Such a loss has no commit floors, so no shard may resume from it.
 #[test]
-fn upgrade_is_finalized_as_soon_as_the_cluster_is_healthy_after_an_accepted_loss() -> Result<()> {
-    let options = ClusterOptions { initial_version: ClusterVersion(4), ..ClusterOptions::new(0) };
-    run_script_with_options(options, async |scenario| {
-        (2..5).for_each(|machine| scenario.cluster.destroy(machine));
-        super::force_accepted_loss(scenario, 0, &[2, 3, 4]).await?;
+fn unfinished_loss_of_version_4_resumes_once_its_command_is_repeated() -> Result<()> {
+    run_script_with_options(ClusterOptions::new(0), async |scenario| {
+        scenario.write_turn(0).await?;
+        scenario.move_group(0, tiermem_proto::Tier::Archive).await?;
         sleep_seconds(10).await;
-        let result = scenario.get_service(0)?.finalize_upgrade().await;
-        ensure!(format!("{result:?}").contains("is replaced"), "result: {result:?}");
+        (2..5).for_each(|machine| scenario.cluster.destroy(machine));
+        for machine in 0..2 {
+            let service = scenario.get_service(machine)?;
+            let map = service.get_map()?;
+            let resolve_id = |index| map.resolve_node(&scenario.cluster.get_machine(index).name());
+            let lost = (2..5).map(|index| Ok((resolve_id(index)?, true))).collect::<Result<_>>()?;
+            service.get_node()?.member.cluster.add_lost_nodes(lost).await?;
+        }
+        scenario.cluster.power_off_all();
+        scenario.cluster.heal();
+        ensure_unavailable(scenario, &[0, 1], 10).await?;
+        declare_lost(scenario, 0, &[2, 3, 4], true).await?;
+        scenario.read(0).await?;
         (0..3).for_each(|_| drop(scenario.cluster.add_machine()));
         scenario.wait_until_healthy().await?;
-        scenario.get_service(0)?.finalize_upgrade().await?;
         scenario.write_turn(0).await
     })
 }

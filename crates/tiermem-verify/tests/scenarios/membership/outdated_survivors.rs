@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use tiermem_control::Command;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{ShardId, Tier, api};
 use tiermem_storage::pack::{Claim, PackStore};
 use tiermem_verify::simulation::{ArchiveFaults, Cluster, ClusterOptions, CopyKind, ObjectFaults};
@@ -94,14 +93,7 @@ fn accepted_loss_needs_an_explicit_option_if_the_archive_may_lack_joins() -> Res
     let options = ClusterOptions::new(0);
     let mut not_durable = options.clone();
     not_durable.config.archive.durable = Some(false);
-    let old = ClusterOptions { initial_version: ClusterVersion::V5, ..options.clone() };
-    let oldest = ClusterOptions { initial_version: ClusterVersion(4), ..options.clone() };
-    let cases = [
-        ("upgrade finalize", oldest),
-        ("is not durable", not_durable),
-        ("upgrade finalize", old),
-        ("has no claim", options),
-    ];
+    let cases = [("is not durable", not_durable), ("has no claim", options)];
     for (expected, options) in cases {
         run_script_once(options, async |scenario| {
             let cluster = &scenario.cluster;
@@ -135,9 +127,7 @@ fn declaration_needs_an_explicit_option_if_the_archive_may_lack_joins() -> Resul
     let options = ClusterOptions::new(0);
     let mut not_durable = options.clone();
     not_durable.config.archive.durable = Some(false);
-    let old = ClusterOptions { initial_version: ClusterVersion::V5, ..options.clone() };
-    let cases =
-        [("is an outdated copy", options), ("is not durable", not_durable), ("finalize", old)];
+    let cases = [("is an outdated copy", options), ("is not durable", not_durable)];
     for (expected, options) in cases {
         run_script_once(options, async |scenario| {
             let cluster = &scenario.cluster;
@@ -325,26 +315,6 @@ fn names_that_only_the_archive_lists_stay_lost() -> Result<()> {
         let result = scenario.get_service(0)?.get_map()?.apply(Command::Register(info));
         ensure!(format!("{result:?}").contains("was declared lost"), "result: {result:?}");
         (0..3).for_each(|_| drop(cluster.add_machine()));
-        Ok(())
-    })
-}
-
-#[test]
-fn claim_lists_a_node_before_it_becomes_a_member_at_version_5() -> Result<()> {
-    let options = ClusterOptions { initial_version: ClusterVersion::V5, ..ClusterOptions::new(0) };
-    run_script_with_options(options, async |scenario| {
-        let cluster = &scenario.cluster;
-        sleep_seconds(10).await;
-        for machine in 5..8 {
-            cluster.add_machine();
-            while !scenario.get_service(machine).is_ok_and(|service| service.get_map().is_ok()) {
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-            let service = scenario.get_service(0)?;
-            let claims = service.get_node()?.migrator.ownership.list_claimed_nodes().await?;
-            let names = Vec::from_iter(claims.into_values().flatten());
-            ensure!(names.contains(&cluster.get_machine(machine).name()), "names={names:?}");
-        }
         Ok(())
     })
 }

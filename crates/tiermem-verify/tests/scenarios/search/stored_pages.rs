@@ -80,24 +80,16 @@ async fn store_page(scenario: &Scenario, name: &str, data: bytes::Bytes) -> Resu
 }
 
 #[test]
-fn page_of_an_earlier_format_is_replaced_only_after_the_upgrade_is_finalized() -> Result<()> {
-    let mut options = ClusterOptions::new(0);
-    options.initial_version = ClusterVersion::V6;
-    run_script_once(options, async |scenario| {
+fn page_of_an_earlier_format_is_replaced() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
         let list_sizes = || Vec::from_iter(list_pages(scenario).iter().map(|page| page.size));
         let (model, client) =
             (create_model(100), scenario.connect_directly(scenario.find_leader()?)?);
         client.commit(build_commit(&model)).await?;
         sleep_seconds(5).await;
-        ensure!(list_sizes().is_empty(), "cluster version 6 has stored a page of a later format");
         store_outdated_page(scenario, GROUP).await?;
-        check_search(&client, &model, 100).await?;
-        sleep_seconds(5).await;
         ensure!(list_sizes() == [1], "sizes={:?}", list_sizes());
-
-        scenario.get_service(0)?.finalize_upgrade().await?;
-        sleep_seconds(5).await;
-        // This evicts the page that the first search has built in DRAM.
+        // This evicts the earlier page from DRAM.
         move_group(scenario, Tier::Nvme).await?;
         check_search(&client, &model, 100).await?;
         sleep_seconds(5).await;
@@ -217,30 +209,8 @@ fn text_search_replaces_an_archived_page_of_format_3_without_a_promotion() -> Re
 }
 
 #[test]
-fn group_that_is_searched_before_and_after_the_upgrade_gets_pages() -> Result<()> {
-    let mut options = ClusterOptions::new(0);
-    options.initial_version = ClusterVersion::V6;
-    run_script_once(options, async |scenario| {
-        let (model, client) =
-            (create_model(100), scenario.connect_directly(scenario.find_leader()?)?);
-        client.commit(build_commit(&model)).await?;
-        for step in 0..30 {
-            if step == 10 {
-                scenario.get_service(0)?.finalize_upgrade().await?;
-            }
-            check_search(&client, &model, 1).await?;
-            sleep_seconds(1).await;
-        }
-        ensure!(count_pages(scenario) == 1, "page_count={}", count_pages(scenario));
-        Ok(())
-    })
-}
-
-#[test]
 fn outdated_pages_of_small_groups_are_rebuilt_in_one_window() -> Result<()> {
-    let mut options = ClusterOptions::new(0);
-    options.initial_version = ClusterVersion::V6;
-    run_script_once(options, async |scenario| {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
         let leader = scenario.find_leader()?;
         let (client, service) = (scenario.connect_directly(leader)?, scenario.get_service(leader)?);
         let names = Vec::from_iter((0..12).map(|index| index.to_string()));

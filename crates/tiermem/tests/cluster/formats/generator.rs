@@ -1,4 +1,4 @@
-//! Writes a fixture with the current build.
+//! Writes a fixture with the servers of a release.
 
 use std::path::Path;
 use std::time::Duration;
@@ -204,13 +204,16 @@ fn write_fixture(directory: &Path, format_version: u32) {
     assert!(size < MAX_FIXTURE_BYTES, "{path:?} has {size} bytes, expected < {MAX_FIXTURE_BYTES}");
 }
 
-/// Writes the fixture of `format_version`, which must be the newest cluster version of this build.
+/// Writes the fixture of `format_version`, which must be the newest cluster version of the binary at
+/// the path `TIERMEM_RELEASE_BINARY`.
 pub async fn generate_fixture(format_version: u32) {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path();
     Credentials::generate(&directory.join(CREDENTIALS_DIRECTORY)).unwrap();
     let addresses = Addresses::bind_proxies().await;
     let mut cluster = start_cluster(directory, &addresses, |options| {
+        options.binary =
+            std::env::var_os("TIERMEM_RELEASE_BINARY").expect("the variable is set").into();
         options.shard_count = 2;
         let config = options.config.as_mut().unwrap();
         config.policy.time_scale = 0.0;

@@ -21,8 +21,8 @@ fn interrupt_identity_updates(directory: &Path) {
     }
 }
 
-/// Kills the nodes while they open their files, replay the entries of format 3 and write the first
-/// ones of format 4. At the end, two nodes have flushed rows of format 4, and three may not have.
+/// Kills the nodes while they open their files, replay the entries of format 3 and convert their
+/// logs. At the end, two nodes have flushed rows of the present format, and three may not have.
 async fn interrupt_first_starts(directory: &Path, addresses: &Addresses) {
     let _permit = acquire_cluster_permit().await;
     let mut options = ClusterOptions { config: None, ..ClusterOptions::new(BINARY) };

@@ -6,6 +6,7 @@
 //! so its age has no effect.
 
 mod addresses;
+mod conversion;
 mod expected;
 mod exports;
 mod generator;
@@ -20,7 +21,7 @@ use tiermem_security::Credentials;
 
 use self::addresses::Addresses;
 use self::expected::{Expected, ExpectedGroup};
-use crate::support::command::{expect_failure, expect_success, run_command};
+use crate::support::command::expect_failure;
 use crate::support::workload::{Agent, commit_turns, verify_all};
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
@@ -73,12 +74,11 @@ fn create_token_client(cluster: &TestCluster, token: &str) -> Client {
     Client::new(&cluster.endpoints().join(","), options).unwrap()
 }
 
-async fn verify_cluster(cluster: &TestCluster, expected: &Expected, format_version: u32) {
+async fn verify_cluster(cluster: &TestCluster, expected: &Expected, cluster_version: u32) {
     let status = cluster.client.get_status().await.unwrap();
     assert_eq!(status.cluster_id, expected.cluster_id);
     assert_eq!(status.shard_count, expected.shard_count);
-    // Format 3 names no cluster version, so it opens at version 4.
-    assert_eq!(cluster.client.get_versions().await.unwrap().active_version, format_version.max(4));
+    assert_eq!(cluster.client.get_versions().await.unwrap().active_version, cluster_version);
     expected.default_tenant.verify(&cluster.client).await;
     expected.named_tenant.verify(&create_token_client(cluster, &expected.token)).await;
     let tenants = cluster.client.list_tenants().await.unwrap();
@@ -92,8 +92,7 @@ async fn verify_cluster(cluster: &TestCluster, expected: &Expected, format_versi
         assert!(!is_quarantined, "{} has discarded its index and log", node.name());
         // An earlier release refuses the directory because of this line.
         let identity = std::fs::read_to_string(node.data_directory().join("identity")).unwrap();
-        let line = if format_version < 6 { "format_version=4\n" } else { "format_version=6 " };
-        assert!(identity.starts_with(line), "{identity:?}");
+        assert!(identity.starts_with("format_version=6 "), "{identity:?}");
     }
 }
 
@@ -127,28 +126,48 @@ async fn wait_for_collection(client: &Client, expected: &Expected) {
     }
 }
 
-/// Extracts a fixture, runs `prepare` on its directory, and then starts and checks its cluster.
+/// Extracts a fixture into `directory`.
+fn extract_fixture(format_version: u32, directory: &Path) -> (Expected, Addresses) {
+    run_tar(directory, &get_fixture_path(format_version), &["--extract"]);
+    let expected_json = std::fs::read(directory.join(EXPECTED_FILE)).unwrap();
+    (serde_json::from_slice(&expected_json).unwrap(), Addresses::rewrite_layout(directory))
+}
+
+/// Extracts a fixture, runs `prepare` on its directory, and then checks its cluster at versions 7 and 8.
 async fn verify_fixture(format_version: u32, prepare: impl AsyncFnOnce(&Path, &Addresses)) {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path();
-    run_tar(directory, &get_fixture_path(format_version), &["--extract"]);
-    let expected_json = std::fs::read(directory.join(EXPECTED_FILE)).unwrap();
-    let mut expected: Expected = serde_json::from_slice(&expected_json).unwrap();
-    let addresses = Addresses::rewrite_layout(directory);
+    let (mut expected, addresses) = extract_fixture(format_version, directory);
     prepare(directory, &addresses).await;
     // Without a configuration, the launcher reads the stored one.
     let mut cluster = start_cluster(directory, &addresses, |options| options.config = None).await;
     assert_eq!(cluster.nodes().len(), MIN_NODE_COUNT);
-    verify_cluster(&cluster, &expected, format_version).await;
+    verify_cluster(&cluster, &expected, 7).await;
     wait_for_collection(&cluster.client, &expected).await;
 
-    modify_groups(&cluster.client, &mut expected).await;
-    cluster.kill_all();
-    cluster.launch_healthy().await;
-    verify_cluster(&cluster, &expected, format_version).await;
+    for cluster_version in [7, 8] {
+        if cluster_version == 8 {
+            cluster.client.finalize_upgrade().await.unwrap();
+            wait_for_version(&cluster.client, cluster_version).await;
+        }
+        modify_groups(&cluster.client, &mut expected).await;
+        cluster.kill_all();
+        cluster.launch_healthy().await;
+        verify_cluster(&cluster, &expected, cluster_version).await;
+    }
     let agents = Agent::create_all(&cluster.client, 8);
     commit_turns(&agents, 2).await;
     verify_all(&agents).await;
+}
+
+/// Waits until all replicas on the running nodes have applied `cluster_version`.
+async fn wait_for_version(client: &Client, cluster_version: u32) {
+    let list_versions = async || {
+        let nodes = client.get_versions().await.unwrap().nodes.into_iter();
+        Vec::from_iter(nodes.filter(|node| node.reachable).map(|node| node.applied_version))
+    };
+    let condition = format!("all nodes have applied cluster version {cluster_version}");
+    wait_until(&condition, list_versions, |all| all.iter().all(|v| *v == cluster_version)).await;
 }
 
 #[tokio::test]
@@ -171,32 +190,9 @@ async fn cluster_version_6_fixture_is_readable_and_writable() {
     verify_fixture(6, async |_, _| {}).await;
 }
 
-/// At cluster version 4, it would accept the nodes of its source, which name no restore.
 #[tokio::test]
-async fn restore_of_a_version_4_backup_activates_version_5() {
-    let temporary_directory = tempfile::tempdir().unwrap();
-    let directory = temporary_directory.path();
-    run_tar(directory, &get_fixture_path(4), &["--extract"]);
-    let addresses = Addresses::rewrite_layout(directory);
-    let mut cluster = start_cluster(directory, &addresses, |options| options.config = None).await;
-    let agents = Agent::create_all(&cluster.client, 8);
-    commit_turns(&agents, 2).await;
-    let command_line = cluster.create_command_line();
-    let run_admin_command = async |arguments: &[&str]| {
-        let mut command = command_line.create_command(arguments);
-        command.env("TIERMEM_CREDENTIALS", directory.join(CREDENTIALS_DIRECTORY));
-        run_command(command, b"").await
-    };
-    // The extracted directories are a copy, which writes no backups.
-    expect_success(run_admin_command(&["archive", "take-ownership"]).await);
-    let create_backup = async || run_admin_command(&["backup"]).await;
-    wait_until("a backup succeeds", create_backup, |output| output.status.success()).await;
-    (0..MIN_NODE_COUNT).for_each(|index| cluster.node_mut(index).erase().unwrap());
-    cluster.launch().await.unwrap();
-    expect_success(run_admin_command(&["restore", "--archive-service-count", "1"]).await);
-    verify_all(&agents).await;
-    commit_turns(&agents, 2).await;
-    assert_eq!(cluster.client.get_versions().await.unwrap().active_version, 5);
+async fn cluster_version_7_fixture_is_readable_and_writable() {
+    verify_fixture(7, async |_, _| {}).await;
 }
 
 #[tokio::test]
@@ -217,7 +213,7 @@ async fn upgrade_commands_report_versions_and_need_every_node() {
 }
 
 #[tokio::test]
-#[ignore = "writes tests/fixtures/format-6.tar.gz"]
-async fn generate_format_6_fixture() {
-    generator::generate_fixture(6).await;
+#[ignore = "writes tests/fixtures/format-7.tar.gz"]
+async fn generate_format_7_fixture() {
+    generator::generate_fixture(7).await;
 }

@@ -2,10 +2,8 @@
 
 use tiermem_admission::{FlowId, Resource, SMALL_CALL_BYTES};
 use tiermem_member::WriteTime;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::search_limits::MAX_WRITE_TIME_US;
 use tiermem_proto::{DisputedTime, Error, Result, api};
-use tiermem_replica::Shard;
 use tiermem_search::{EncodedDocument, encode_document};
 use tiermem_transport::split_by_size;
 
@@ -21,16 +19,12 @@ const STEP_ATTRIBUTE_BYTES: u64 = SMALL_CALL_BYTES;
 /// payload. It normalizes the attributes in `request` for the digest of the commit.
 pub(in crate::data) async fn encode_search_fields(
     node: &Node,
-    shard: &Shard,
     flow: FlowId,
     request: &mut api::CommitRequest,
 ) -> Result<Vec<EncodedDocument>> {
     let (mut inputs, mut attribute_bytes) = (Vec::new(), 0);
     for put in &mut request.puts {
         let Some(fields) = &mut put.search else { continue };
-        if inputs.is_empty() {
-            check_cluster_version(node, shard, &put.name)?;
-        }
         // An export may have such a time from a release that accepted it.
         if fields.write_time_us > MAX_WRITE_TIME_US && request.imported.is_none() {
             return Err(Error::invalid_argument(format!(
@@ -66,45 +60,21 @@ pub(in crate::data) async fn encode_search_fields(
 /// disputed. It differs between attempts, so the digest of the commit must not cover it.
 pub(in crate::data) async fn assign_write_times(
     node: &Node,
-    shard: &Shard,
     documents: &mut [EncodedDocument],
 ) -> Result<Option<Box<DisputedTime>>> {
     if documents.iter().all(|document| document.has_write_time) {
         return Ok(None);
     }
-    let (now_us, disputed_time) = fetch_write_time(node, shard).await?;
+    let (now_us, disputed_time) = fetch_write_time(node).await?;
     for document in documents.iter_mut().filter(|document| !document.has_write_time) {
         document.append_write_time(now_us, disputed_time.is_some());
     }
     Ok(disputed_time)
 }
 
-async fn fetch_write_time(node: &Node, shard: &Shard) -> Result<(u64, Option<Box<DisputedTime>>)> {
+async fn fetch_write_time(node: &Node) -> Result<(u64, Option<Box<DisputedTime>>)> {
     match node.member.clock.fetch_write_time().await? {
-        WriteTime::Disputed { time, .. }
-            if node
-                .member
-                .check_index(shard.get_cluster_version())?
-                .supports(Feature::DISPUTED_WRITE_TIMES) =>
-        {
-            Ok((time.time_us, Some(Box::new(time))))
-        }
+        WriteTime::Disputed { time, .. } => Ok((time.time_us, Some(Box::new(time)))),
         time => Ok((time.require_plurality()?, None)),
     }
-}
-
-fn check_cluster_version(node: &Node, shard: &Shard, name: &str) -> Result<()> {
-    if !node.member.check_index(shard.get_cluster_version())?.supports(Feature::SEARCH) {
-        let message = format!(
-            "the search fields of {name:?} need cluster version 6; run `tiermem upgrade finalize`"
-        );
-        let is_activating =
-            node.member.get_map().extension.cluster_version.supports(Feature::SEARCH);
-        return Err(if is_activating {
-            Error::unavailable(message)
-        } else {
-            Error::invalid_argument(message)
-        });
-    }
-    Ok(())
 }

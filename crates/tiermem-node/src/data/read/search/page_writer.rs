@@ -121,10 +121,7 @@ impl PageWriter {
     /// Drops the stored page in `slot`, which has another format, and schedules its documents.
     pub(super) fn replace_page(&self, reader: &Reader, slot: Slot) {
         let (key, mut pages) = ((reader.group.clone(), slot), self.outdated_pages.lock());
-        if reader.can_store_pages()
-            && pages.len() < MAX_SCHEDULED_COUNT
-            && pages.insert(key.clone())
-        {
+        if pages.len() < MAX_SCHEDULED_COUNT && pages.insert(key.clone()) {
             let (tasks, reader) = (&reader.node.member.tasks, reader.clone());
             tasks.spawn_background(async move {
                 let Reader { node, shard, group, .. } = &reader;
@@ -145,7 +142,7 @@ impl PageWriter {
         let mut groups = self.archived_pages.lock();
         if let Some(slots) = groups.get_mut(&reader.group) {
             slots.insert(slot);
-        } else if reader.can_store_pages() && groups.len() < MAX_SCHEDULED_COUNT {
+        } else if groups.len() < MAX_SCHEDULED_COUNT {
             groups.insert(reader.group.clone(), [slot].into());
             let reader = Reader { flow: select_flow(&reader.group), ..reader.clone() };
             reader.node.member.tasks.clone().spawn_background(async move {
@@ -183,7 +180,7 @@ async fn write_group(node: &Arc<Node>, group: &GroupKey) -> Result<(Reader, Opti
     let flow = select_flow(group);
     let reader = Reader { node: node.clone(), shard, group: group.clone(), touch_time: None, flow };
     let version = reader.read_current_state()?.map(|(_, record)| record.version);
-    let mut cursor = reader.can_store_pages().then(Slot::default);
+    let mut cursor = Some(Slot::default());
     while cursor.is_some() {
         reader.wait_for_migration().await?;
         let _permit = node.page_writer.running.acquire().await;
@@ -195,11 +192,6 @@ async fn write_group(node: &Arc<Node>, group: &GroupKey) -> Result<(Reader, Opti
 }
 
 impl Reader {
-    fn can_store_pages(&self) -> bool {
-        let version = self.node.member.check_index(self.shard.get_cluster_version());
-        version.is_ok_and(|version| version.supports(Feature::SEARCH_PAGE_FORMAT_4))
-    }
-
     /// The newest format that the shard may store.
     pub(super) fn select_page_format(&self) -> PageFormat {
         match self.node.member.check_index(self.shard.get_cluster_version()) {

@@ -3,29 +3,19 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::recovery::list_log_files;
-use super::store::{SYNC_MARKER_FILE, open_engine};
-use super::{EngineLog, StoredLogs};
-use crate::log::memory::apply_batch;
-use crate::log::tests::generate_write;
-use crate::scheduler::Scheduler;
+use super::{EngineWriter, FILE_BYTES, StoredLogs, generate_write, read_logs};
+use crate::log::format_5::files::list_log_files;
+use crate::log::format_5::reader::SYNC_MARKER_FILE;
 
-const FILE_BYTES: u64 = 8 << 10;
 const SECTOR_BYTES: usize = 512;
 
 /// The content of each file, by name.
 type Image = BTreeMap<String, Vec<u8>>;
-
-/// Opens a log that purges only on request.
-fn open_log(directory: &Path) -> EngineLog {
-    EngineLog::open_with(directory, FILE_BYTES, Duration::from_secs(86_400)).unwrap()
-}
 
 fn read_image(directory: &Path) -> Image {
     let paths = list_log_files(directory).unwrap().into_iter().map(|(_, path)| path);
@@ -90,65 +80,46 @@ fn write_random_prefix(random: &mut SmallRng, content: &mut Vec<u8>, written: &[
     content[..length].copy_from_slice(&written[..length]);
 }
 
-/// Recovers `image`, and checks that the log passes a scrub, and keeps a further write over a restart.
-async fn recover_image(random: &mut SmallRng, image: &Image, term: u64) -> StoredLogs {
+fn recover_image(image: &Image) -> StoredLogs {
     let directory = tempfile::tempdir().unwrap();
     for (name, content) in image {
         fs::write(directory.path().join(name), content).unwrap();
     }
-    let log = open_log(directory.path());
-    let recovered = log.load().unwrap();
-    log.scrub(&Scheduler::default()).await.unwrap();
-    let (batch, mut expected) = ([generate_write(random, &recovered, term)], recovered.clone());
-    log.write(&batch, true).await.unwrap();
-    apply_batch(&mut expected, batch.into());
-    drop(log);
-    assert_eq!(open_log(directory.path()).load().unwrap(), expected, "term={term}");
-    recovered
+    read_logs(directory.path()).unwrap()
 }
 
-#[tokio::test]
-async fn torn_write_is_recovered_completely_or_not_at_all() {
-    let directory = tempfile::tempdir().unwrap();
-    let random = &mut SmallRng::seed_from_u64(0);
-    let (log, mut model) = (open_log(directory.path()), StoredLogs::new());
+#[test]
+fn torn_write_is_recovered_completely_or_not_at_all() {
+    let (directory, random) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(0));
+    let mut writer = EngineWriter::create(directory.path(), FILE_BYTES);
     let (mut kept_count, mut dropped_count) = (0, 0);
     for term in 1..=120 {
-        let (before, previous_model) = (read_image(directory.path()), model.clone());
-        let batch = [generate_write(random, &model, term)];
-        log.write(&batch, true).await.unwrap();
-        apply_batch(&mut model, batch.into());
+        let (before, previous_model) = (read_image(directory.path()), writer.model.clone());
+        writer.write_batch(vec![generate_write(random, &previous_model, term)], true);
         let after = read_image(directory.path());
         let image = tear_image(random, [&before, &after], ".raftlog", write_random_sectors);
-        let recovered = recover_image(random, &image, term).await;
-        assert!(recovered == model || recovered == previous_model, "term={term}");
+        let recovered = recover_image(&image);
+        assert!(recovered == writer.model || recovered == previous_model, "term={term}");
         kept_count += u32::from(recovered != previous_model);
-        dropped_count += u32::from(recovered != model);
+        dropped_count += u32::from(recovered != writer.model);
         if term % 40 == 0 {
-            log.purge().await.unwrap();
+            writer.engine.purge_manager().must_rewrite_append_queue(None, None);
         }
     }
     assert!(kept_count > 0 && dropped_count > 0, "{kept_count} kept, {dropped_count} dropped");
 }
 
-#[tokio::test]
-async fn torn_purge_loses_no_entry() {
+#[test]
+fn torn_purge_loses_no_entry() {
     let directory = tempfile::tempdir().unwrap();
     let (path, random) = (directory.path(), &mut SmallRng::seed_from_u64(0));
-    let mut model = StoredLogs::new();
+    let mut writer = EngineWriter::create(path, FILE_BYTES);
     // From the second round on, only the rewrite files have the older entries.
     for term in 1..=4 {
-        let log = open_log(path);
         for _ in 0..40 {
-            let batch = [generate_write(random, &model, term)];
-            log.write(&batch, true).await.unwrap();
-            apply_batch(&mut model, batch.into());
+            writer.write_batch(vec![generate_write(random, &writer.model, term)], true);
         }
-        drop(log);
-        let (lengths, reserve) = Default::default();
-        let engine = open_engine(path.to_str().unwrap(), FILE_BYTES, &lengths, &reserve).unwrap();
-        // These are the two steps of `rewrite_files`.
-        let manager = engine.purge_manager();
+        let manager = writer.engine.purge_manager();
         let steps = [
             record_step(path, || manager.must_rewrite_append_queue(None, None)),
             record_step(path, || manager.must_rewrite_rewrite_queue()),
@@ -157,7 +128,7 @@ async fn torn_purge_loses_no_entry() {
             assert!(before != after, "a step of the purge has changed no file in term {term}");
             for _ in 0..8 {
                 let image = tear_image(random, [before, after], ".rewrite", write_random_prefix);
-                assert_eq!(recover_image(random, &image, term).await, model, "term={term}");
+                assert_eq!(recover_image(&image), writer.model, "term={term}");
             }
         }
     }
