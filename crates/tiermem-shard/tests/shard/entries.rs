@@ -17,6 +17,8 @@ use crate::unlocated_payloads::create_inline_payload;
 const RECORDED_LOG: &[u8] = include_bytes!("../fixtures/log-5.bin");
 /// Three such logs of the release 95fe88a6 at cluster version 6, with the membership of each entry.
 const VERSION_6_LOGS: &[u8] = include_bytes!("../fixtures/log-6.bin");
+/// Four such logs of the release acfe92bb at cluster version 7, which also have the commands of that version.
+const VERSION_7_LOGS: &[u8] = include_bytes!("../fixtures/log-7.bin");
 /// The first entries of [`RECORDED_LOG`] have format 3, and the others the versions 4 and 5.
 const FORMAT_3_ENTRY_COUNT: usize = 50;
 
@@ -88,13 +90,22 @@ fn recorded_entries_keep_their_effect_in_every_encoding() {
 
 #[test]
 fn entries_of_version_6_keep_their_bytes_and_their_effect() {
-    let logs: Vec<Vec<(Membership, Bytes, Bytes, u32)>> = codec::decode(VERSION_6_LOGS).unwrap();
-    assert_eq!(logs.len(), 3);
+    check_recorded_logs(VERSION_6_LOGS, 3, ClusterVersion::V6);
+}
+
+#[test]
+fn entries_of_version_7_keep_their_bytes_and_their_effect() {
+    check_recorded_logs(VERSION_7_LOGS, 4, ClusterVersion::V7);
+}
+
+fn check_recorded_logs(fixture: &[u8], log_count: usize, version: ClusterVersion) {
+    let logs: Vec<Vec<(Membership, Bytes, Bytes, u32)>> = codec::decode(fixture).unwrap();
+    assert_eq!(logs.len(), log_count);
     for (log_index, log) in logs.into_iter().enumerate() {
         let mut shard = Shard::new();
         for (index, (membership, entry, outcome, row_checksum)) in log.into_iter().enumerate() {
             let case = format!("entry {index} of log {log_index}");
-            assert_eq!(convert_entry(&entry, ClusterVersion::V6), entry, "{case}");
+            assert_eq!(convert_entry(&entry, version), entry, "{case}");
             shard.membership = membership;
             assert_eq!(shard.apply_entry(&entry), codec::decode(&outcome).unwrap(), "{case}");
             let rows = codec::encode(&shard.list_rows());
