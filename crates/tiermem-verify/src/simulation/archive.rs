@@ -205,7 +205,7 @@ impl SimulatedArchive {
     pub fn list_objects(&self) -> Vec<ObjectMeta> {
         let is_pack = |object: &ObjectMeta| {
             let path = object.location.as_ref();
-            let other_names = ["/claims/", "/sequence/", "/services/", "/checksum-probe"];
+            let other_names = ["/claims/", "/sequence/", "/checksum-probe"];
             ready(object.size > 0 && !other_names.iter().any(|name| path.contains(name)))
         };
         let listings = Vec::from_iter(self.list_services().map(|s| s.0.objects.list(None)));
