@@ -30,6 +30,8 @@ pub trait ArchiveAuthority: Send + Sync {
 pub(crate) struct VerificationState {
     /// The next backup checks that the archive has the packs of the shard.
     pub needs_pack_check: bool,
+    /// The archive has objects that no record names, so a sweep follows the next backup.
+    pub needs_sweep: bool,
     /// The number of the last backup whose manifest this leader wrote.
     pub last_number: u64,
     /// Why a restore would not return all data of the newest backup.

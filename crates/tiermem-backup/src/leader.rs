@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_admission::{FlowId, Resource};
+use tiermem_member::get_ownership;
 use tiermem_proto::codec::Extension;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{BackupObjectKind, Error, ErrorKind, KeyRange, PackId, PayloadId, Result};
@@ -19,6 +20,7 @@ use tiermem_shard::backup::export::is_payload_key;
 use tiermem_shard::backup::{Backup, BackupStep};
 use tiermem_shard::{Command, query};
 use tiermem_storage::index::Keyspace;
+use tiermem_storage::pack::ListingScope;
 use tokio::time::Instant;
 
 use self::payloads::{PayloadCopier, PayloadCopies};
@@ -76,6 +78,9 @@ pub(crate) struct BackupLeader {
     has_completed_backup: bool,
     /// The time of the last listing, or else of the first work in this term.
     verification_time: Option<Instant>,
+    /// The time and the published claim of the last listing of all services, if it found no manifest of
+    /// another history.
+    clean_listing: Option<(Instant, Option<u64>)>,
     /// The lost payloads that no backup has.
     absent_payloads: BTreeSet<PayloadId>,
 }
@@ -120,11 +125,36 @@ impl BackupLeader {
     }
 
     async fn verify_newest_backup(&mut self, host: &ShardHost) -> Result<()> {
-        if !verification::verify_objects(host).await?.is_empty() {
+        if !self.verify_objects(host).await?.is_empty() {
             verification::demand_backup(host, false).await?;
         }
         self.verification_time = Some(Instant::now());
         Ok(())
+    }
+
+    /// Returns the manifests of other histories. Those can appear on any service, but only after a
+    /// change of leader or of the claims. Otherwise a routine backup lists the services of its own objects.
+    async fn verify_objects(&mut self, host: &ShardHost) -> Result<Vec<PackId>> {
+        let member = &host.store.member;
+        let claim = get_ownership(&member.get_map()).published_claim;
+        let is_current = |(time, listed_claim): (Instant, _)| {
+            time.elapsed() < VERIFICATION_INTERVAL && listed_claim == claim
+        };
+        let is_routine = self.clean_listing.is_some_and(is_current)
+            && !member.is_archive_shared()
+            && !host.read_record()?.is_backup_demanded();
+        if is_routine {
+            let manifests =
+                verification::verify_objects(host, ListingScope::ServicesOfPacks).await?;
+            if manifests.is_empty() {
+                return Ok(manifests);
+            }
+        }
+        self.clean_listing = None;
+        let (start_time, is_shared) = (Instant::now(), member.is_archive_shared());
+        let manifests = verification::verify_objects(host, ListingScope::AllServices).await?;
+        self.clean_listing = (manifests.is_empty() && !is_shared).then_some((start_time, claim));
+        Ok(manifests)
     }
 
     async fn back_up_shard(&mut self, host: &ShardHost, age: Duration) -> Result<()> {
@@ -132,7 +162,7 @@ impl BackupLeader {
         let max_age = member.policy.get_config().backup.max_age;
         let deadline = Instant::now() + max_age.saturating_sub(age).min(MAX_THROTTLING_TIME);
         let _permit = admission.admit_step(Resource::Backups, FlowId::NODE, 1).await;
-        let superseded_manifests = verification::verify_objects(host).await?;
+        let superseded_manifests = self.verify_objects(host).await?;
         self.verification_time = Some(Instant::now());
         let mut uploader = Uploader::begin_backup(host, deadline).await?;
         reach_failpoint(member.id, "Backup.after_begin").await;
@@ -227,9 +257,11 @@ impl BackupLeader {
             (verification.last_number, verification.defect) = (number, defect);
         }
         // After a loss of committed entries, the archive can have objects that the record does not name.
-        let needs_sweep =
-            !self.has_completed_backup || !manifest.extension.superseded_manifests.is_empty();
+        let needs_sweep = !self.has_completed_backup
+            || !manifest.extension.superseded_manifests.is_empty()
+            || host.verification.lock().needs_sweep;
         uploader.propose_if_running(BackupStep::Complete { backup, needs_sweep }).await?;
+        host.verification.lock().needs_sweep = false;
         // An increment would not read the unchanged rows of the omitted payloads again.
         self.base = (omitted_count == 0).then_some(Base { number, chain, copies });
         self.has_completed_backup = true;

@@ -13,8 +13,7 @@ use tiermem_storage::segment::SegmentStore;
 use crate::store::PayloadStore;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A node without any other GET sends a probe after this long, which costs $0.10 a month.
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+const SERVICE_COUNT_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Writers refill the space that compaction frees, so the warning outlasts a short recovery.
 const DISK_FULL_TTL: Duration = Duration::from_secs(10);
 
@@ -55,14 +54,8 @@ pub(crate) async fn run_device_checks(store: Arc<PayloadStore>) {
             check_disk(&store.segments, store.member.config.nvme.capacity, &store.member.warnings);
         }
     };
-    let run_probes = async {
-        loop {
-            store.member.activity.sleep_until_tick(CHECK_INTERVAL).await;
-            if !store.packs.get_health().has_answered_within(IDLE_PROBE_INTERVAL) {
-                store.packs.probe_availability().await;
-            }
-        }
-    };
+    let wait_for_tick = || store.member.activity.sleep_until_tick(CHECK_INTERVAL);
+    let run_probes = store.packs.run_availability_probes(store.member.id.0 as usize, wait_for_tick);
     tokio::join!(biased; run_checks, run_probes, check_service_count(&store));
 }
 
@@ -72,7 +65,7 @@ async fn check_service_count(store: &PayloadStore) {
     let expected_count = loop {
         match store.packs.find_unmet_service_count().await {
             Ok(expected_count) => break expected_count.unwrap_or(0),
-            Err(_) => tokio::time::sleep(IDLE_PROBE_INTERVAL).await,
+            Err(_) => tokio::time::sleep(SERVICE_COUNT_RETRY_DELAY).await,
         }
     };
     if count < expected_count {

@@ -148,7 +148,9 @@ impl PackScrubber {
 
     async fn list_packs_within_budget(&self, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
         let listed = self.engine.store.packs.list_packs(shard).await?;
-        self.acquire_scrub_budget((1 + listed.len() / LISTED_PACKS_PER_REQUEST) as u64, 0).await;
+        let service_count = self.engine.store.packs.list_service_ids().len();
+        let request_count = service_count + listed.len() / LISTED_PACKS_PER_REQUEST;
+        self.acquire_scrub_budget(request_count as u64, 0).await;
         Ok(listed)
     }
 

@@ -13,7 +13,8 @@ use crate::host::ShardHost;
 pub(super) struct Uploader<'a> {
     host: &'a ShardHost,
     pub number: u64,
-    /// All objects go to one service, so those of a kind form one run.
+    /// All objects go to one service, so those of a kind form one run. It is that of the previous backup
+    /// unless that service fails, so the backups of a shard depend on few services.
     service: Option<ServiceId>,
     /// The number of uploaded objects, by the value of their kind.
     object_counts: [u32; 4],
@@ -38,7 +39,10 @@ impl<'a> Uploader<'a> {
                 let (member, kind) = (&host.store.member, BackupObjectKind::Manifest);
                 let manifest = PackId::for_backup(host.shard.id, epoch.0, member.boot, kind, 0);
                 let version = member.check_index(host.shard.get_cluster_version())?;
-                let service = host.store.packs.assign_service(manifest, version).get_service();
+                let packs = &host.store.packs;
+                let previous = host.read_record()?.runs.last().and_then(|r| r.first.get_service());
+                let service = (previous.filter(|id| packs.is_service_selectable(*id)))
+                    .or_else(|| packs.assign_service(manifest, version).get_service());
                 Ok(Self { host, number: epoch.0, service, object_counts: [0; 4], deadline })
             }
             other => Err(Error::internal(format!("BackupStep::Begin had the outcome {other:?}"))),

@@ -10,6 +10,7 @@ use tiermem_shard::backup::{
 use tiermem_shard::{Command, query};
 use tiermem_storage::StorageError;
 use tiermem_storage::index::Keyspace;
+use tiermem_storage::pack::ListingScope;
 
 use super::payloads::DIRECTORY_CONCURRENCY;
 use crate::format::is_manifest;
@@ -59,10 +60,15 @@ async fn find_lost_object(
 }
 
 /// Lists the backups of the shard, and demands a full one if the newest has lost an object. Returns the
-/// manifests of discarded histories of the cluster.
-pub(super) async fn verify_objects(host: &ShardHost) -> Result<Vec<PackId>> {
-    let record = host.read_record()?;
-    let listed = list_object_sizes(&host.store.packs, host.shard.id).await?;
+/// manifests of discarded histories of the cluster on the services of `scope`.
+pub(super) async fn verify_objects(host: &ShardHost, scope: ListingScope) -> Result<Vec<PackId>> {
+    let (record, packs) = (host.read_record()?, &host.store.packs);
+    let own_runs = record.runs.iter().filter(|run| run.first.shard == host.shard.id);
+    let objects = BTreeSet::from_iter(own_runs.map(|run| run.first));
+    let listed = match scope == ListingScope::AllServices || objects.is_empty() {
+        true => list_object_sizes(packs, host.shard.id).await?,
+        false => packs.list_prefixes_of(&objects, scope).await?.into_iter().collect(),
+    };
     if let Some(object) = find_lost_object(host, &record, &listed).await? {
         demand_backup(host, true).await?;
         tracing::warn!(
@@ -78,6 +84,15 @@ pub(super) async fn verify_objects(host: &ShardHost) -> Result<Vec<PackId>> {
     let source_counter = restored.map_or(0, |backup| backup.counter);
     let is_foreign =
         |object: &PackId| object.epoch.0 > source_counter && !record.has_object(*object);
+    // A deletion misses the duplicate that a copy of one service into another has left.
+    if scope == ListingScope::AllServices && packs.list_service_ids().len() > 1 {
+        let rows = host.take_snapshot();
+        for object in listed.keys().copied().filter(is_foreign) {
+            if query::get_file(&rows, FileId::Pack(object))?.is_none() {
+                host.verification.lock().needs_sweep = true;
+            }
+        }
+    }
     Ok(listed.into_keys().filter(is_manifest).filter(is_foreign).collect())
 }
 

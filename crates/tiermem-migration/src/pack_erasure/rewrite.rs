@@ -7,10 +7,10 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_backup::unpin_packs;
 use tiermem_holder::{compute_max_erasure_pause, request_compaction};
 use tiermem_placement::PACK_BYTES;
-use tiermem_proto::{FileId, KeyRange, PackId, Result};
+use tiermem_proto::{Error, FileId, KeyRange, PackId, Result};
 use tiermem_shard::Command;
 use tiermem_storage::StorageError;
-use tiermem_storage::pack::{ArchiveOperation, format_pack_path};
+use tiermem_storage::pack::{ArchiveOperation, ListingScope, format_pack_path};
 use tokio::time::{Instant, sleep};
 
 use super::MAX_POLLED_COUNT;
@@ -70,8 +70,26 @@ impl PackEraser {
             {
                 self.wait_for_next_poll(start_time).await;
             }
+            self.check_duplicates(packs).await?;
         }
         Ok(())
+    }
+
+    /// Fails if a service has a duplicate of one of the deleted `packs`, because an operator copies one
+    /// service into another. It registers the duplicates, so the next run of the pass awaits their deletion.
+    async fn check_duplicates(&self, packs: &[PackId]) -> Result<()> {
+        if self.engine.store.packs.list_service_ids().len() == 1 {
+            return Ok(());
+        }
+        let registry = &self.pack_registry;
+        match registry.register_existing_packs(packs.to_vec(), ListingScope::AllServices).await?[..]
+        {
+            [] => Ok(()),
+            [pack, ..] => {
+                let path = format_pack_path(self.engine.member.cluster.cluster_id, pack);
+                Err(Error::unavailable(format!("the deleted pack {path} has a duplicate")))
+            }
+        }
     }
 
     /// Empties `packs`, and returns once they are deleted.

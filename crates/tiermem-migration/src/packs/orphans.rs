@@ -92,6 +92,13 @@ impl PackRegistry {
             let restore_version = get_restore_version(&shard.take_snapshot().rows);
             let listed = match self.engine.member.check_index(restore_version)? {
                 Some(_) => packs.list_packs_with_hidden(shard.id).await?,
+                // No earlier leader has begun an attempt. With one service, the listing costs one request,
+                // and reveals a missing permission early.
+                None if self.engine.last_inherited_epoch == 0
+                    && packs.list_service_ids().len() > 1 =>
+                {
+                    Vec::new()
+                }
                 None => packs.list_packs(shard.id).await?,
             };
             self.register_orphans(&listed).await?;

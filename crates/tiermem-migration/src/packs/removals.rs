@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{Shared, try_join_all};
+use futures::future::Shared;
 use tiermem_placement::PACK_BYTES;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::reconciler::removal_checks::{LAST_CHECK_AGE_US, list_due_removal_times};
@@ -18,6 +18,7 @@ use tiermem_shard::uploads::inventory::InventoryQuery;
 use tiermem_shard::uploads::removals::{PackRemoval, list_removals};
 use tiermem_shard::uploads::{UploadStep, list_newest_fenced_uploads};
 use tiermem_shard::{Command, query};
+use tiermem_storage::pack::ListingScope;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
@@ -76,7 +77,8 @@ impl PackRegistry {
         let mut last_start_time = self.full_removal_check_time.lock().await;
         if *last_start_time <= Some(request_time) {
             let start_time = Instant::now();
-            self.register_existing_packs(self.list_checked_packs().await?).await?;
+            let packs = self.list_checked_packs().await?;
+            self.register_existing_packs(packs, ListingScope::AllServices).await?;
             *last_start_time = Some(start_time);
         }
         Ok(())
@@ -114,7 +116,7 @@ impl PackRegistry {
                 let last_time_us = *times_us.end();
                 let packs = self.list_removed_packs(times_us).await?;
                 let has_expired_removal = age_us == LAST_CHECK_AGE_US && !packs.is_empty();
-                self.register_existing_packs(packs).await?;
+                self.register_existing_packs(packs, ListingScope::ServicesOfPacks).await?;
                 // Forgetting is irreversible, so it needs the time of a quorum.
                 if has_expired_removal
                     && let Ok(TimeBounds { earliest_us, .. }) =
@@ -156,33 +158,40 @@ impl PackRegistry {
         Ok(packs)
     }
 
-    /// Registers those of `packs` that exist without a row. If their HEAD requests would take more round
-    /// trips than a listing, it lists their prefix, so its duration does not grow with the number of `packs`.
-    async fn register_existing_packs(&self, packs: Vec<PackId>) -> Result<()> {
+    /// Registers those of `packs` that exist without a row, and returns them. If the HEAD requests to a
+    /// service would take more round trips than a listing, it lists their prefix, so its duration does not
+    /// grow with the number of `packs`.
+    pub async fn register_existing_packs(
+        &self,
+        packs: Vec<PackId>,
+        scope: ListingScope,
+    ) -> Result<Vec<PackId>> {
         let mut prefixes = BTreeMap::<_, BTreeSet<PackId>>::new();
         for pack in packs {
             let record =
                 query::get_file(&self.engine.shard.take_snapshot().rows, FileId::Pack(pack));
             if self.engine.member.check_index(record)?.is_none() {
-                let prefix = (pack.shard, pack.get_backup_kind().is_some());
+                let prefix = (pack.shard, pack.get_backup_kind().is_some(), pack.get_service());
                 prefixes.entry(prefix).or_default().insert(pack);
             }
             tokio::task::coop::consume_budget().await;
         }
-        let check_prefix = |((shard, is_backup), packs): (_, BTreeSet<PackId>)| async move {
-            let stored_count = (self.engine.get_shard_record()?.pack_bytes / PACK_BYTES) as usize;
-            let max_head_count =
-                REQUEST_CONCURRENCY * (1 + stored_count / LISTED_PACKS_PER_REQUEST);
-            let mut existing = match is_backup {
-                _ if packs.len() <= max_head_count => {
-                    self.measure_packs(Vec::from_iter(packs.clone())).await?
-                }
-                true => self.engine.store.packs.list_backup_objects(shard).await?,
-                false => self.engine.store.packs.list_packs(shard).await?,
-            };
-            existing.retain(|(pack, _)| packs.contains(pack));
-            self.register_orphans(&existing).await
+        let store = &self.engine.store.packs;
+        let stored_count = (self.engine.get_shard_record()?.pack_bytes / PACK_BYTES) as usize;
+        // A HEAD reaches only the services of its pack.
+        let max_head_count = match scope {
+            ListingScope::AllServices if store.list_service_ids().len() > 1 => 0,
+            _ => REQUEST_CONCURRENCY * (1 + stored_count / LISTED_PACKS_PER_REQUEST),
         };
-        try_join_all(Vec::from_iter(prefixes.into_iter().map(check_prefix))).await.map(drop)
+        let (measured, listed): (Vec<_>, Vec<_>) =
+            prefixes.into_values().partition(|packs| packs.len() <= max_head_count);
+        let listed = BTreeSet::from_iter(listed.into_iter().flatten());
+        let (mut existing, listing) = futures::try_join!(
+            self.measure_packs(measured.into_iter().flatten().collect()),
+            async { Ok(store.list_prefixes_of(&listed, scope).await?) }
+        )?;
+        existing.extend(listing.into_iter().filter(|(pack, _)| listed.contains(pack)));
+        self.register_orphans(&existing).await?;
+        Ok(existing.into_iter().map(|(pack, _)| pack).collect())
     }
 }

@@ -13,7 +13,7 @@ const FAILURE_TTL: Duration = Duration::from_secs(60);
 /// A failure stays visible for this long despite a success, so that intermittent failures show.
 const MIN_FAILURE_DURATION: Duration = Duration::from_secs(10);
 /// A probe is not retried, so only this many consecutive failed probes count as a failure.
-const MIN_FAILED_PROBE_COUNT: u32 = 3;
+pub(super) const MIN_FAILED_PROBE_COUNT: u32 = 3;
 
 /// The kinds of requests, for each of which a bucket has a separate permission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -9,6 +9,7 @@
 
 mod abort_markers;
 mod attempt_error;
+mod availability;
 mod backups;
 mod checksum_proof;
 mod claims;
@@ -24,6 +25,7 @@ mod identity;
 mod join_markers;
 mod latency;
 mod limiter;
+mod listing;
 mod precondition_probe;
 mod prefix_listing;
 mod reply_check;
@@ -49,16 +51,14 @@ mod versions;
 use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use object_store::{Attribute, GetRange, PutMode, PutOptions, path::Path};
+use object_store::{Attribute, GetRange, PutMode, PutOptions};
 use tiermem_admission::{Admission, FlowId, Resource};
 use tiermem_proto::codec::compute_checksum;
-use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
+use tiermem_proto::{BootId, PACK_CONTENT_TYPE, PackId, api::ArchiveTraffic};
 
 pub use self::checksum_proof::{DamagedBody, MatchingChecksum};
 pub use self::claims::{Claim, ClaimExtension, format_claim_id, parse_claim_id};
@@ -72,11 +72,12 @@ use self::deletion_queue::DeletionQueue;
 pub use self::deletion_queue::PackDeletion;
 pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
-use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
+use self::format::{FOOTER_BYTES, Footer};
 pub use self::health::{ArchiveHealth, ArchiveOperation};
 pub use self::identity::ExpectedArchive;
 pub use self::latency::PROBE_INTERVAL;
 pub use self::limiter::RequestClass;
+pub use self::listing::ListingScope;
 use self::retry::Progress;
 pub use self::sequence::{SequenceAdvance, SequenceMarkers, SequenceWriter};
 pub use self::services::ArchiveServices;
@@ -118,8 +119,6 @@ pub struct PackStore {
     services: Vec<Service>,
     locations: routing::Locations,
     upload_durations: service_selection::UploadDurations,
-    /// The index of the service that gets the next availability probe.
-    probed_index: AtomicUsize,
     cluster_id: BootId,
     deletion_queue: DeletionQueue,
     put_options: PutOptions,
@@ -152,7 +151,6 @@ impl PackStore {
             client,
             locations: Default::default(),
             upload_durations: Default::default(),
-            probed_index: Default::default(),
             cluster_id,
             deletion_queue: DeletionQueue::default(),
             identity: None,
@@ -438,48 +436,11 @@ impl PackStore {
         footer.decode_directory(path, pack, suffix.data.get(start..end).unwrap_or_default())
     }
 
-    /// Lists the packs that `shard` wrote, with their sizes, in the order of their IDs. Tombstones
-    /// and objects with other names are ignored.
-    pub async fn list_packs(&self, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
-        self.list_packs_below(&format_shard_prefix(self.cluster_id, shard), shard).await
-    }
-
-    async fn list_packs_below(&self, prefix: &Path, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
-        let list_service = async |service: &Service| {
-            let mut objects = service.client.list(prefix).await?;
-            objects.retain(|object| object.size > 0);
-            let packs = objects.iter().filter_map(|object| {
-                Some((parse_pack_path(self.cluster_id, shard, &object.location)?, object.size))
-            });
-            let packs = packs.inspect(|(pack, _)| service.record_listed_pack(*pack));
-            Ok(Vec::from_iter(packs))
-        };
-        let listings = try_join_all(Vec::from_iter(self.services.iter().map(list_service)));
-        let mut packs = self.run_confirmed(ArchiveOperation::List, listings).await?.concat();
-        packs.sort_unstable();
-        Ok(packs)
-    }
-
     /// Measures the latency of the archive on `pack`, at most once in each [`PROBE_INTERVAL`]
     /// without another GET.
     pub async fn probe_latency(&self, pack: PackId) {
         let path = format_pack_path(self.cluster_id, pack);
         self.get_read_service(pack).client.probe_latency(&path).await;
-    }
-
-    /// Tests whether a service answers. The calls take the services in turn, and stay with one that fails.
-    /// The control group has no packs, so the answer is `NotFound`.
-    pub async fn probe_availability(&self) {
-        let pack =
-            PackId { shard: ShardId::CONTROL, epoch: Epoch(0), boot: self.cluster_id, ordinal: 0 };
-        let service = &self.services[self.probed_index.load(Ordering::Relaxed)];
-        match service.client.send_probe(&format_pack_path(self.cluster_id, pack)).await {
-            Err(StorageError::Unavailable(_)) => service.load.record_failure(),
-            _ => {
-                let next_index = (service.index + 1) % self.services.len();
-                self.probed_index.store(next_index, Ordering::Relaxed);
-            }
-        }
     }
 
     /// The admission control through which all requests pass.

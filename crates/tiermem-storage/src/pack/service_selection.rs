@@ -111,6 +111,12 @@ impl PackStore {
         pack.with_service(selected.expect("services is not empty").id)
     }
 
+    /// Whether `id` is that of a listed service, and new packs do not avoid it.
+    pub fn is_service_selectable(&self, id: ServiceId) -> bool {
+        self.services.len() > 1
+            && self.find_listed_service(id).is_some_and(|service| !service.load.is_avoided())
+    }
+
     /// Makes new packs avoid the service `id` for a while.
     pub fn record_service_failure(&self, id: ServiceId) {
         if let Some(service) = self.find_listed_service(id) {

@@ -4,9 +4,10 @@ use futures::future::try_join_all;
 use object_store::ObjectStore;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStoreExt, memory::InMemory};
-use tiermem_proto::{Epoch, GroupKey, PayloadId};
+use tiermem_proto::{Epoch, GroupKey, PayloadId, ShardId};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::format::format_shard_prefix;
 use super::*;
 use crate::Payload;
 

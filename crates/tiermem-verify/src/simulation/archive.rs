@@ -76,6 +76,8 @@ struct Shared {
     load: ServiceLoad,
     /// The other services of the archive, if this is its first.
     further_services: Vec<SimulatedArchive>,
+    /// The addresses and the indexes of the services that a starting node lists.
+    addresses: Mutex<Vec<(String, usize)>>,
 }
 
 /// An archive service that all simulated nodes share, and the index of the machine that uses this handle.
@@ -95,7 +97,10 @@ impl SimulatedArchive {
 
     /// Returns an independent archive with the present objects, and without faults.
     pub fn fork(&self, seed: u64) -> Self {
-        Self::with_services(self.list_services().map(|s| s.0.objects.fork()).collect(), seed)
+        let services = self.list_services().map(|service| service.0.objects.fork());
+        let fork = Self::with_services(services.collect(), seed);
+        fork.0.addresses.lock().clone_from(&self.0.addresses.lock());
+        fork
     }
 
     /// This service, and the further ones of its archive.
@@ -142,13 +147,30 @@ impl SimulatedArchive {
             disconnected_machine: Mutex::default(),
             slow_machine: Mutex::default(),
             load: ServiceLoad::new(ArchiveServices::derive_id(&format_service_name(index))),
+            addresses: Mutex::new(
+                (0..=further_services.len()).map(|i| (format_service_name(i), i)).collect(),
+            ),
             further_services,
         };
         Self(Arc::new(shared), None)
     }
 
-    pub(super) fn connect_machine(&self, index: usize) -> Self {
+    fn connect_machine(&self, index: usize) -> Self {
         Self(self.0.clone(), Some(index))
+    }
+
+    /// Replaces `--archive` for the boots from now on, with pairs of an address and the index of a service.
+    /// [`Subject::PackOfOtherService`](super::Subject) assumes the first list.
+    pub fn set_addresses(&self, addresses: &[(&str, usize)]) {
+        *self.0.addresses.lock() = addresses.iter().map(|(a, i)| (a.to_string(), *i)).collect();
+    }
+
+    /// The services that the machine `index` lists, with their addresses.
+    pub(super) fn connect_services(&self, index: usize) -> Vec<(String, Arc<dyn ObjectStore>)> {
+        let connect = |(address, service_index)| {
+            (address, Arc::new(self.get_service(service_index).connect_machine(index)) as _)
+        };
+        self.0.addresses.lock().clone().into_iter().map(connect).collect()
     }
 
     /// Makes all requests of the machine `index` fail without an effect.
@@ -248,7 +270,7 @@ impl SimulatedArchive {
 }
 
 /// The address under which the nodes list the archive service with `index`.
-pub(super) fn format_service_name(index: usize) -> String {
+fn format_service_name(index: usize) -> String {
     format!("archive-{index}")
 }
 

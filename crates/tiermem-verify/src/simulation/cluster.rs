@@ -24,7 +24,6 @@ use tiermem_storage::pack::{ArchiveServices, format_pack_path};
 use tiermem_storage::{StorageError, Tasks};
 use tokio::time::Instant;
 
-use super::archive::format_service_name;
 use super::auditor::Auditor;
 use super::machine::{Boot, START_TIME_US};
 use super::network::SimulatedNetwork;
@@ -296,9 +295,9 @@ impl Cluster {
             config: self.configs.lock().get(&index).unwrap_or(&self.options.config).clone(),
         };
         let (cluster, weak_boot) = (Arc::downgrade(self), Arc::downgrade(&boot));
-        let connect = |service: &SimulatedArchive| Arc::new(service.connect_machine(index)) as _;
-        let mut services = Vec::from_iter(self.archive.list_services().map(connect));
-        services.extend(self.appended_archive.lock().clone());
+        let mut services = self.archive.connect_services(index);
+        services
+            .extend(self.appended_archive.lock().clone().map(|store| ("appended".into(), store)));
         let archive_service_count = if services.len() > 1 { services.len() } else { 0 };
         let environment = Environment {
             clock: machine.clock.clone(),
@@ -306,7 +305,7 @@ impl Cluster {
             disk: storage.disk,
             index: storage.index,
             log: storage.log,
-            archive: ArchiveServices::new((0..).map(format_service_name).zip(services)),
+            archive: ArchiveServices::new(services),
             directory_identity: machine.get_directory_identity(
                 self.address_overrides.lock().moved_from.get(&index).cloned(),
             ),
