@@ -7,12 +7,14 @@ COPY crates crates
 COPY python python
 COPY typescript/native typescript/native
 COPY xtask xtask
-RUN cargo build --locked --release --package tiermem && strip --strip-debug target/release/tiermem
+RUN rustup component add llvm-tools \
+    && cargo run --locked --package xtask -- release \
+    && strip --strip-debug target/pgo/tiermem
 
 FROM debian:bookworm-slim
 # The roots of public CAs, for S3.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
-COPY --from=build /source/target/release/tiermem /usr/local/bin/
+COPY --from=build /source/target/pgo/tiermem /usr/local/bin/
 RUN install --directory --owner=10001 --group=10001 --mode=0700 /var/lib/tiermem
 USER 10001:10001
 WORKDIR /var/lib/tiermem

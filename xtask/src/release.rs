@@ -19,7 +19,8 @@ const TRAINING_RUNS: [&str; 7] = [
     "turn --groups 500 --rate 300 --duration 20s",
     "turn --groups 1000 --rate 1500 --duration 15s",
     "turn --groups 1000 --concurrency 256 --duration 6s",
-    "wave --groups 1000 --rate 500 --wave-size 200MB --warmup 2s --quiet 3s --probes 50",
+    "wave --groups 1000 --rate 500 --wave-size 200MB --warmup 2s --quiet 3s --probes 50 \
+     --upload-delay 1s --reclamation-timeout 0",
     "recall --samples 50 --bytes-per-size 16MiB --day 100ms",
     "search --items 4000 --users 4 --dimensions 384 --concurrency 4 --duration 1s",
     "operations --sizes 100B,100KB,10MB --large-count 20000 --stream-mib 64",
