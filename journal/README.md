@@ -56,6 +56,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The CPU cost of apply](design/apply-cost.md)
 - [The CPU time of a turn at the load of a wave](design/turn-cpu-time.md)
 - [The cost of a turn at saturation](design/saturation.md)
+- [Profile-guided optimization](design/pgo.md)
 - [Turn throughput](design/turn-throughput.md)
 - [The memory of a read](design/read-budget.md)
 - [Request IDs that are reused for other content](design/request-digests.md)
@@ -91,6 +92,8 @@ requirements, and a *model tester* is a language model that tested code which it
 - [One reconciler, and the cost of an idle node](design/reconciler.md)
 - [I/O scheduler](design/io-scheduler.md)
 - [Where the time goes](design/where-the-time-goes.md)
+- [The main job on 300 machines](design/full-size.md)
+- [The time of a build and of CI](design/build-time.md)
 - [Demotion waves](design/wave.md)
 - [What slow commits wait for in a wave](design/wave-stalls.md)
 - [A wave on a disk that stalls in episodes](design/wave-write-cache.md)
