@@ -193,7 +193,7 @@ async fn override_sets_targets_and_ttls() {
     cli.get_text(&["put", "bela/trip/state", "--value=Lisbon"]).await;
     expect_failure(
         cli.run(&["override", "bela/trip/state", "--ttl=1s"], b"").await,
-        &["whole group"],
+        &["is set by a commit"],
     );
     cli.get_text(&["override", "bela/trip/state", "--target=archive"]).await;
     let explain = async || cli.get_json(&["explain", "bela/trip"]).await;

@@ -358,7 +358,7 @@ async fn damaged_export_is_refused_before_any_write() {
         (data, |data| data.extend(data.clone()), damaged),
         (manifest, |data| data.truncate(50), damaged),
         (manifest, |data| replace_text(data, "source", "sourcf"), "the checksum does not match"),
-        (manifest, |data| replace_text(data, r#"version": 3"#, r#"version": 5"#), "version 5"),
+        (manifest, |data| replace_text(data, r#"version": 3"#, r#"version": 6"#), "version 6"),
     ];
     for (name, damage, expected) in cases {
         let path = fixture.get_path().join(name);
