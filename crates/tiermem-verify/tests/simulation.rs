@@ -50,6 +50,7 @@ fn seed_with_all_shapes_replays_exactly() {
         has_slow_apply_thread: true,
         has_read_errors: true,
         has_write_mode_changes: true,
+        has_several_services: true,
     };
     let run = move || run_seed_with_shape(1005, shape).unwrap();
     assert_eq!(run(), std::thread::spawn(run).join().unwrap());

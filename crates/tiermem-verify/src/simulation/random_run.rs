@@ -131,6 +131,9 @@ pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
     if random.random_bool(0.15) {
         options.initial_clock_skews_us = (0..2).map(|_| draw_clock_skew_us(&mut random)).collect();
     }
+    if shape.has_several_services {
+        options.archive_service_count = 3;
+    }
     if shape.has_large_values {
         options.config.nvme.capacity = ByteSize::mib(64);
         options.config.dram.capacity *= 8_u64;
@@ -320,6 +323,7 @@ impl Cluster {
                 Err(error) => errors.push(error),
             }
         }
+        tracing::info!(names = ?request.names, ?errors, "each node has refused a declaration");
         Err(errors)
     }
 }

@@ -37,6 +37,8 @@ pub struct RunShape {
     pub has_read_errors: bool,
     /// Whether leaders alternate between attaching payloads and writing them first.
     pub has_write_mode_changes: bool,
+    /// Whether the archive has three services, of which the faults affect one.
+    pub has_several_services: bool,
 }
 
 impl RunShape {
@@ -63,6 +65,7 @@ impl RunShape {
             has_slow_apply_thread: seed % 23 >= 17,
             has_read_errors: seed % 17 >= 14,
             has_write_mode_changes: seed % 29 >= 22,
+            has_several_services: seed % 31 % 3 == 1,
         }
     }
 }
