@@ -105,6 +105,7 @@ requirements, and a *model tester* is a language model that tested code which it
 
 - [Timeouts, retries and hedging of archive requests](design/archive-requests.md)
 - [Uploads to an overloaded archive](design/archive-overload.md)
+- [The service of a pack](design/archive-services.md)
 - [One limiter for archive requests](design/archive-limiter.md)
 - [The cost of archive requests](design/archive-bill.md)
 - [An archive with one copy](design/archive-durability.md)

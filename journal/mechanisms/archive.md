@@ -20,6 +20,22 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 | Latency estimate | The median of the p99s of the last 45 windows, each of at least 20 s and 50 GETs. Failed requests do not count. |
 | Probes | Without other GETs, one every 9 s; one a second while the latency is unknown or changing |
 
+## Several services
+
+The name of a pack [has the ID of its service](../design/archive-services.md). "Its services" are the listed one with that ID, and each that has the object `service-ids/ID`.
+For a pack without an ID, or with one that no service has, they are all services.
+
+| Subject | Behavior |
+|---|---|
+| New pack | It goes to the service with the fewest running uploads of the node. A node avoids a service for 10 s after a failed request, or after an upload of at least 1 s that took four times the median. That time doubles up to 80 s. |
+| Backup | All its objects go to the service of the previous backup, unless that one is avoided. |
+| Read | One service. After a 404, damage or a failure, the other services of the pack. The node remembers where it has found up to 65,536 packs. A slow GET never asks another service. |
+| Read of a pack without an ID, whose first service fails | The next service in its order. A node asks all others at most once in 250 ms for each of them. |
+| Deletion, tombstone, absence | The services of the pack. The packs of an avoided service are deleted last. |
+| ID objects | A node writes one before its first pack for a service, and again after 10 minutes. It lists them on all services before its first deletion or proof of absence, and again when that listing is 10 minutes old; after an unknown ID or the 404 of a read, 10 s. |
+| Listings of all services | The scrub, an erasure, a sweep and a restore; the first backup of a leader, a demanded one, and one each hour. Other backups and the checks of removed packs list only the services of their objects. |
+| Availability | A node probes one service every 10 s, in turn, and stays with one that fails. |
+
 ## Verification of uploads
 
 By default a PUT carries `x-amz-checksum-crc64nvme`. The service must have stored a pack durably when it answers the PUT.

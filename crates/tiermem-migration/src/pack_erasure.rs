@@ -20,7 +20,6 @@ use tiermem_backup::{
 use tiermem_holder::{load_hashes, measure_age, rewrite_trimmed_payloads};
 use tiermem_ownership::describe_erasure_hold;
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, Result};
 use tiermem_shard::erasure::{
     ArchivePass, ErasureRecord, ErasureStep, UNKNOWN_TIME_US, UnrestoredData, find_resumable_pass,
@@ -219,16 +218,7 @@ impl PackEraser {
         pass: ArchivePass,
         last_pass: &mut Option<ArchivePass>,
     ) -> Result<()> {
-        let extension = query::get_shard_extension(&self.engine.shard.take_snapshot().rows);
-        if self
-            .engine
-            .member
-            .check_index(extension)?
-            .cluster_version
-            .supports(Feature::RESUMABLE_ERASURE)
-        {
-            self.propose_erasure_step(ErasureStep::RecordArchivePass(pass.clone())).await?;
-        }
+        self.propose_erasure_step(ErasureStep::RecordArchivePass(pass.clone())).await?;
         *last_pass = Some(pass);
         Ok(())
     }

@@ -157,7 +157,10 @@ impl PackCollector {
             after = Some(*last_pack);
             tokio::time::sleep(PAGE_DELAY).await;
         }
-        for packs in released.chunks(PAGE_LENGTH) {
+        // A service that fails must not delay the deletions on the others, so its packs go last.
+        let (last, first): (Vec<PackId>, Vec<PackId>) =
+            released.iter().partition(|pack| self.engine.store.packs.is_on_avoided_service(**pack));
+        for packs in first.chunks(PAGE_LENGTH).chain(last.chunks(PAGE_LENGTH)) {
             reach_failpoint(self.engine.member.id, "Pack.before_delete").await;
             self.delete_packs(packs.to_vec()).await?;
             reach_failpoint(self.engine.member.id, "Pack.after_delete").await;

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::backup::BackupStep;
 use tiermem_shard::backup::import::get_restore_version;
@@ -38,11 +37,7 @@ impl Leadership {
         let packs = listed.into_iter().map(|(pack, _)| pack);
         let packs = packs.filter(|pack| pack.epoch.0 > last_epoch).collect();
         run_sweep_deletions(self.components.pack_collector.delete_packs(packs)).await?;
-        let version = engine.member.check_index(engine.shard.get_cluster_version())?;
-        if version.supports(Feature::FOREIGN_WRITE_ERASURE) {
-            engine.shard.propose(&Command::Erasure(ErasureStep::RecordForeignWrites)).await?;
-        }
-        Ok(())
+        engine.shard.propose(&Command::Erasure(ErasureStep::RecordForeignWrites)).await.map(drop)
     }
 }
 

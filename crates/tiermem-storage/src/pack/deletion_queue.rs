@@ -107,9 +107,12 @@ impl PackStore {
 
     async fn send_deletion(&self, PackDeletion { pack, keeps_name }: PackDeletion) -> Result<()> {
         let path = format_pack_path(self.cluster_id, pack);
-        let send_request = async |service: &Service| match keeps_name {
-            true => service.client.write_tombstone(&path, PutMode::Overwrite).await,
-            false => service.client.delete(&path).await,
+        let send_request = async |service: &Service| {
+            let result = match keeps_name {
+                true => service.client.write_tombstone(&path, PutMode::Overwrite).await,
+                false => service.client.delete(&path).await,
+            };
+            result.inspect_err(|_| service.load.record_failure())
         };
         let services = self.find_services(pack.get_service()).await?;
         let requests = try_join_all(Vec::from_iter(services.iter().copied().map(send_request)));

@@ -117,6 +117,11 @@ impl PackStore {
             && self.find_listed_service(id).is_some_and(|service| !service.load.is_avoided())
     }
 
+    /// Whether `pack` names a service that has recently failed or been slow.
+    pub fn is_on_avoided_service(&self, pack: PackId) -> bool {
+        pack.get_service().is_some() && self.get_upload_service(pack).load.is_avoided()
+    }
+
     /// Makes new packs avoid the service `id` for a while.
     pub fn record_service_failure(&self, id: ServiceId) {
         if let Some(service) = self.find_listed_service(id) {

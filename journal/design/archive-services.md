@@ -1,0 +1,73 @@
+# The service of a pack
+
+## Problem
+
+With 64 archive services, nothing said which of them has a pack. A hash of the path gave a first guess. A GET that took 500 ms, each 404, DELETE and tombstone,
+each probe and each listing went to all 64. So a slow archive got 64 times the requests, and became slower. On 24 nodes and 8 services, 20,715 GETs of nodes became
+144,189 requests while a zone hung. The hash also kept sending packs to a service that was down.
+
+## Where the service is recorded
+
+| Option | Result |
+|---|---|
+| A field of `Begin` and of the row of a pack | Not built. A location has only the ID of the pack, so each reader would need the row too: followers, manifests, restores, exports and the children of a split. A tombstone or an orphan has no row. |
+| An index in the ordinal | Not built. It needs a registry of small numbers, and leaves 18 bits for the objects of a backup. |
+| **32 bits in the boot ID of the name, and a flag in the ordinal** | No row, entry or message changes. `Begin` records the name before the PUT as before, and another service is another name by construction. The boot keeps 96 random bits. |
+
+An archive of one service writes names without an ID, as before. If it is extended, those packs are old packs.
+
+## What identifies a service
+
+| Option | Result |
+|---|---|
+| Its index in `--archive` | Not built. After a merge or another order, a DELETE succeeds on the wrong service and erases nothing. |
+| A random ID in one object of the service | Not built. The documented merge overwrites that object. |
+| A random ID as the name of an empty object | Not built. 300 nodes race to create it, or wait for the control group. After a copy, two services have one ID, and a node cannot know that while one of them is down. |
+| **A hash of the configured address, and an empty object with that name** | Each node knows the ID of each listed service without a request, also of one that is down. The object only matters after a move or a merge, which copies it last. |
+
+The ID routes, and proves nothing: an empty volume at the same address has the same ID. The sequence markers prove identity.
+
+## Absence and erasure
+
+A copy of one service into another can run while the cluster does. A deletion to one service then misses a duplicate, which the old fan-out reached. Three rules close that:
+
+- A deletion, a tombstone or a 404 counts only after this boot has listed the ID objects of every service. The listing is repeated after 10 minutes, and the checks of a removed pack last 17 hours.
+- A listing that shows a pack on a service adds that service to those of its ID. That covers an interrupted copy, which has no ID object yet.
+- An erasure lists all services before its pass and after its deletions, and a backup that it demands sweeps the objects that no record names.
+
+So a node that starts while one service is down reads and uploads, but deletes nothing until that service has answered once.
+
+## Old packs
+
+They keep their order by hash. A slow GET stays on its service. After a 404 the read asks all others, and the node remembers the result. After a failure it asks the next
+service, which has the pack if the failing one was appended. It asks all others at a bounded rate of 4 requests a second, because a saturated archive fails everywhere at once.
+
+## Selecting a service
+
+A node takes the service with the fewest of its running uploads, and avoids one for 10 to 80 s after a failure or a slow upload. Nodes share nothing, so each learns
+of a fault with one pack, or from its availability probe. A shard keeps its backups on one service. Otherwise a chain of 144 increments would need nearly all 64.
+
+## Measurements
+
+MEASUREMENTS
+
+## Cost on 300 nodes and 64 services
+
+None of this sends a request to the control group or to a peer.
+
+| Work | Requests to the archive | Before |
+|---|---|---|
+| Read, slow or not; deletion; tombstone; check of a removed pack | 1 | 1 or 64; 64; 64; 64 |
+| ID object | 1 PUT for each node and service that it uploads to, in 10 minutes: at most 0.5 a second for a service | |
+| Listing of the ID objects | The same rate, while nodes delete packs. While reads get 404s, up to 30 a second for a service. | |
+| Availability probes | 0.5 a second for a service | 30, on an idle cluster |
+| First start | No listing of packs | 64 for each shard |
+| Routine backup | 1 listing, and 64 once an hour | 64 |
+| Scrub, daily and after a change of leader; erasure | 64 listings for each shard and prefix, two or three times in an erasure | 64; up to 512 HEADs |
+| One service is down | Each node loses one pack to it in 10 to 80 s, and probes it every 5 s. Reads of old packs add 1 request each, and 4 a second for a node. | Each request for its packs went to all 64, once a second |
+
+## What remains
+
+- A listing that must prove completeness waits for every service: the scrub, an erasure, the first backup of a leader and a backup of the cluster map.
+- Join markers and abort markers are still written to all services. They are rare, and a merge must keep them.
+- The chaos run has one bundled service, so only the simulation combines several with the other faults.
