@@ -49,7 +49,20 @@ of a fault with one pack, or from its availability probe. A shard keeps its back
 
 ## Measurements
 
-MEASUREMENTS
+The routing alone, without the limiter and with markers on all services. It is one run of a development build on a busy machine, against two runs of the release acfe92bb, so only the counts are comparable.
+
+| 24 processes | acfe92bb | With service IDs |
+|---|---|---|
+| A zone hangs, 8 services: GETs for each rebuilt MB, those of clients included | 342, 308 | 35 |
+| There, new connections | 134,000, 120,000 | 7,909 |
+| There, refused calls | 829, 1,054 | 0 |
+| There, p99 of month-old reads; of recalls | 10.8, 10.0 s; 1.9, 2.1 s | 5.1 s; 3 ms |
+| One of 16 services takes no write for 25 s: done after 120 s | 44%, 31% | 59% |
+| There, requests for each pack | 896, 795 | 854 |
+
+The routing ends the storm of GETs. It does nothing for the wave by itself, because markers and identity checks were nearly all of its requests.
+
+The simulation of 51 nodes and 16 services (`--test archive_scale`) shows the same: with the routing alone, a pack cost 86 requests, a deleted pack 192, and one stalled service delayed every group.
 
 ## Cost on 300 nodes and 64 services
 
