@@ -1,5 +1,6 @@
 //! Makes the copies of an attempt. A failure affects only the payloads that it concerns.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -86,12 +87,23 @@ struct Item {
     added: Vec<Location>,
     /// Its local copies leave the last space of their holders to commits.
     can_defer: bool,
+    /// It replaces the warm copy of an unresponsive holder. The leader reads all of those in large ranges.
+    is_rebuild: bool,
 }
 
 impl Item {
     /// Holders copy the other payloads among themselves.
     fn passes_through_leader(&self) -> bool {
-        self.task.additions.upload || is_only_in_archive(&self.task.payload)
+        self.task.additions.upload || self.is_rebuild || is_only_in_archive(&self.task.payload)
+    }
+
+    /// The payload with the copies from which the leader may read it.
+    fn select_sources(&self) -> Cow<'_, PayloadRecord> {
+        let mut payload = Cow::Borrowed(&self.task.payload);
+        if self.is_rebuild {
+            payload.to_mut().locations.retain(|copy| copy.pack().is_some());
+        }
+        payload
     }
 
     fn get_payload(&self) -> Option<Payload> {
@@ -249,7 +261,11 @@ impl<'a> Copier<'a> {
             // A compaction frees more space than it takes.
             let can_defer = self.purpose != Purpose::SegmentCompaction
                 && topology.can_defer_copy(&task.payload);
-            Item { task, data: None, added: Vec::new(), can_defer }
+            let is_rebuild = self.purpose == Purpose::Promotion
+                && !task.additions.upload
+                && !task.additions.holders.is_empty()
+                && topology.needs_rebuild(&task.payload);
+            Item { task, data: None, added: Vec::new(), can_defer, is_rebuild }
         };
         let mut items: Vec<Item> = tasks.into_iter().map(create_item).collect();
         let loaded = || items.iter().filter(|item| item.passes_through_leader());
@@ -259,18 +275,23 @@ impl<'a> Copier<'a> {
             true => Some(migrator.store.packs.acquire_upload_permit().await),
             false => None,
         };
-        let resource = if has_upload { Resource::UploadMemory } else { Resource::PromotionMemory };
+        let resource = match RequestClass::Promotion.apply_scope() {
+            _ if has_upload => Resource::UploadMemory,
+            RequestClass::Promotion => Resource::PromotionMemory,
+            _ => Resource::RebuildMemory,
+        };
         let loaded_bytes = loaded().map(|item| item.task.payload.size).sum();
         let memory_permit = self.reserve_memory(resource, loaded_bytes).await;
+        let sources = Vec::from_iter(loaded().map(Item::select_sources));
         let payloads: Vec<_> =
-            loaded().map(|item| (&item.task.group, &item.task.payload)).collect();
+            loaded().zip(&sources).map(|(item, payload)| (&item.task.group, &**payload)).collect();
         let is_local = !payloads.is_empty() && !payloads.iter().any(|(_, p)| is_only_in_archive(p));
         let read_guard = match is_local && self.purpose == Purpose::Demotion {
             true => Some(migrator.pack_read_lock.lock().await),
             false => None,
         };
         let values = self.runner.load_payloads(&payloads, priority).await;
-        drop(read_guard);
+        drop((read_guard, sources));
         for (item, value) in
             items.iter_mut().filter(|item| item.passes_through_leader()).zip(values)
         {

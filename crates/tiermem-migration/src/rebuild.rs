@@ -7,6 +7,7 @@
 //!
 //! The rebuild of a zone takes long, and may not fit into the other nodes. It therefore begins with the
 //! groups that were used last, and the groups of a namespace that is in use do not wait for it.
+//! The other groups are rebuilt in the order of their packs, as [`RequestClass::Repair`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,9 +19,10 @@ use tiermem_placement::Job;
 use tiermem_placement::planner::Topology;
 use tiermem_placement::reconciler::{Task, TaskReport};
 use tiermem_placement::space::Pressure;
-use tiermem_proto::{GroupKey, NodeId, Result};
+use tiermem_proto::{GroupKey, Location, NodeId, Result};
 use tiermem_shard::{GroupRecord, query};
 use tiermem_storage::index::IndexRead;
+use tiermem_storage::pack::RequestClass;
 use tokio::time::Instant;
 
 use crate::attempt::AttemptRunner;
@@ -35,6 +37,9 @@ const FAILURE_TIMEOUT_DIVISOR: u32 = 6;
 /// The idle times at which the scans of a rebuild begin and end.
 const IDLE_TIME_BOUNDS: [Duration; 4] =
     [Duration::ZERO, Duration::from_secs(86_400), Duration::from_secs(7 * 86_400), Duration::MAX];
+/// A scan sorts this many groups by their packs, which takes about 10 MB. A pack is read once for each such
+/// run that has one of its groups.
+const SORTED_GROUP_COUNT: usize = 1 << 17;
 /// Bounds the memory of [`ActiveNamespaces`]. A forgotten namespace is only checked again.
 const MAX_ACTIVE_NAMESPACE_COUNT: usize = 1 << 14;
 
@@ -190,22 +195,90 @@ impl WarmCopyManager {
             if self.engine.get_shard_record()?.usage.warm_bytes == 0 {
                 break;
             }
-            let plan_job = |rows: &dyn IndexRead,
-                            group: &GroupKey,
-                            record: &GroupRecord,
-                            topology: &Topology| {
+            let is_included = |record: &GroupRecord| {
                 let access_time = record.placement.last_access_time;
-                let is_included = access_time > start_time
-                    || (bounds[0]..bounds[1]).contains(&start_time.duration_since(access_time));
-                if is_included {
-                    Job::plan_rebuild(rows, group, record, topology)
-                } else {
-                    Ok(None)
-                }
+                access_time > start_time
+                    || (bounds[0]..bounds[1]).contains(&start_time.duration_since(access_time))
             };
-            is_complete &= self.scan_groups(&may_continue, plan_job, concurrency).await?;
+            let mut cursor = None;
+            loop {
+                let Some(groups) =
+                    self.list_groups_by_pack(&may_continue, is_included, &mut cursor).await?
+                else {
+                    return Ok(false);
+                };
+                let rebuild = self.rebuild_groups(&may_continue, groups, concurrency);
+                is_complete &= RequestClass::Repair.run_requests(rebuild).await?;
+                if cursor.is_none() {
+                    break;
+                }
+            }
         }
         Ok(is_complete)
+    }
+
+    /// Lists the next groups after `cursor` that need a rebuild, in the order of their archive copies.
+    /// Returns `None` unless it `may_continue`.
+    async fn list_groups_by_pack(
+        &self,
+        may_continue: impl Fn(&View) -> bool,
+        is_included: impl Fn(&GroupRecord) -> bool,
+        cursor: &mut Option<GroupKey>,
+    ) -> Result<Option<Vec<(Option<Location>, GroupKey)>>> {
+        let mut groups = Vec::new();
+        loop {
+            let view = self.engine.take_view()?;
+            if !may_continue(&view) {
+                return Ok(None);
+            }
+            for (group, record) in self.engine.read_group_page(&view, cursor)? {
+                if is_included(&record) {
+                    let job = Job::plan_rebuild(&view.rows, &group, &record, &view.topology);
+                    let job = self.engine.member.check_index(job)?;
+                    groups.extend(job.map(|job| (job.first_source, group)));
+                }
+            }
+            drop(view);
+            if cursor.is_none() || groups.len() >= SORTED_GROUP_COUNT {
+                groups.sort_unstable();
+                return Ok(Some(groups));
+            }
+            self.yield_after_page().await;
+        }
+    }
+
+    /// Rebuilds `groups` in their order, while `may_continue`. It plans each again, because the list may be
+    /// minutes old. Returns whether all jobs have completed.
+    async fn rebuild_groups(
+        &self,
+        may_continue: impl Fn(&View) -> bool,
+        groups: Vec<(Option<Location>, GroupKey)>,
+        concurrency: usize,
+    ) -> Result<bool> {
+        let (mut pages, mut jobs, mut is_complete) = (groups.chunks(PAGE_LENGTH), Vec::new(), true);
+        while let Some(page) = pages.next() {
+            let view = self.engine.take_view()?;
+            if !may_continue(&view) {
+                return Ok(false);
+            }
+            for (_, group) in page {
+                let Some(record) = self.engine.get_group(&view.rows, group)? else { continue };
+                let job = Job::plan_rebuild(&view.rows, group, &record, &view.topology);
+                jobs.extend(self.engine.member.check_index(job)?);
+            }
+            drop(view);
+            if pages.len() == 0 || JobLimits::REPAIR.are_reached(&jobs) {
+                let result = self.attempt_runner.run_jobs(std::mem::take(&mut jobs), concurrency);
+                is_complete &= result.await.is_empty();
+            }
+            self.yield_after_page().await;
+        }
+        Ok(is_complete)
+    }
+
+    async fn yield_after_page(&self) {
+        self.engine.store.segments.scheduler().acquire_cpu_step().await;
+        tokio::task::yield_now().await;
     }
 
     /// Runs the job that `plan_job` returns for each group, while `may_continue`. Returns whether all
@@ -242,8 +315,7 @@ impl WarmCopyManager {
             if cursor.is_none() {
                 return Ok(is_complete);
             }
-            self.engine.store.segments.scheduler().acquire_cpu_step().await;
-            tokio::task::yield_now().await;
+            self.yield_after_page().await;
         }
     }
 }

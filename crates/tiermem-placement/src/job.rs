@@ -1,9 +1,10 @@
 //! A migration of one group.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use tiermem_proto::{AgingTime, FileId, GroupKey};
+use tiermem_proto::{AgingTime, FileId, GroupKey, Location};
 use tiermem_shard::parts::PartUpdate;
 use tiermem_shard::{
     DurableTier, FileRecord, GroupRecord, LOCAL_COPY_COUNT, PayloadRecord, Requirement, Slot, query,
@@ -114,6 +115,8 @@ pub struct Job {
     pub target: Option<DurableTier>,
     /// The bytes to copy, or an upper bound. It sizes batches.
     pub estimated_bytes: u64,
+    /// For a rebuild, the first archive copy that it reads. Jobs in this order share their GETs.
+    pub first_source: Option<Location>,
     /// The part of the version log to process.
     pub(crate) versions: RangeInclusive<u64>,
     pub(crate) upload_until: Option<AgingTime>,
@@ -159,6 +162,7 @@ impl Job {
             purpose,
             target: None,
             estimated_bytes: 0,
+            first_source: None,
             versions: record.created_version..=u64::MAX,
             upload_until: None,
             repack_above: None,
@@ -297,7 +301,14 @@ impl Job {
             return Ok(None);
         }
         let job = Self::new(group, record, Purpose::Promotion);
-        job.estimate_bytes(index, |_, payload| topology.needs_rebuild(payload))
+        let first_source = Cell::new(None);
+        let job = job.estimate_bytes(index, |_, payload| {
+            let needs_rebuild = topology.needs_rebuild(payload);
+            let source = payload.locations.iter().find(|copy| copy.pack().is_some());
+            first_source.set(first_source.get().or(source.copied().filter(|_| needs_rebuild)));
+            needs_rebuild
+        })?;
+        Ok(job.map(|job| Self { first_source: first_source.get(), ..job }))
     }
 
     /// Moves the warm copies of a group to the warm holder, at the priority of a compaction. `None`
