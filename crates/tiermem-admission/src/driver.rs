@@ -288,8 +288,8 @@ impl Permit {
         Err(self.admission.reject(self.resource, RejectionReason::Full))
     }
 
-    /// Runs `work`, and releases the permit early if it stalls. One unavailable shard or peer would
-    /// otherwise block the work for all others.
+    /// Runs `work`, and releases the permit early if it stalls or reads the archive. One unavailable
+    /// shard or peer would otherwise block the work for all others.
     pub fn run_work<T>(self, work: impl Future<Output = T>) -> impl Future<Output = T> {
         self.run_work_with_limit(MAX_HOLD_DURATION, work)
     }
@@ -301,7 +301,8 @@ impl Permit {
         work: impl Future<Output = T>,
     ) -> T {
         let mut work = std::pin::pin!(work);
-        if let Ok(output) = tokio::time::timeout(max_duration, &mut work).await {
+        let local_work = crate::run_until_archive_wait(work.as_mut());
+        if let Ok(Some(output)) = tokio::time::timeout(max_duration, local_work).await {
             return output;
         }
         drop(self);

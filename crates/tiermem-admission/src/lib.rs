@@ -10,6 +10,7 @@
 //! | `controller` | Connects the queues with the throttles, without I/O or a clock |
 //! | `driver` | Futures and permits, on Tokio time |
 //! | `deadline` | The deadline of the current call |
+//! | `archive_wait` | Notices that admitted work has begun to wait for the archive |
 //! | `task_group` | The tasks of a connection, which are charged to one tenant |
 //! | `usage` | The counters of a tenant, to which its connections are charged |
 //! | `stages` | The stage times of the current call |
@@ -17,6 +18,7 @@
 //! Invariant: a permit of [`Resource::Bulk`] is never held, or waited for, by a future whose polling
 //! depends on a client. A client that stops reading would otherwise stall the streams of all tenants.
 
+mod archive_wait;
 mod backlog;
 mod controller;
 mod deadline;
@@ -29,6 +31,7 @@ mod task_group;
 mod throttle;
 mod usage;
 
+pub use archive_wait::{record_archive_wait, run_until_archive_wait};
 pub use deadline::{get_deadline, run_with_deadline};
 pub use driver::{Admission, Permit};
 pub use queue::{FlowId, QueueStatus};

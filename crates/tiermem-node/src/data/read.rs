@@ -170,11 +170,12 @@ async fn read(
             }
             None => {
                 permits.charge_call(payload_bytes);
-                Box::pin(reader.fetch(slices, &source.inline_source)).await?
+                let mut fetch = Box::pin(reader.fetch(slices, &source.inline_source));
+                permits.run_local_fetch(payload_bytes, fetch.as_mut()).await?
             }
         };
         if let Some(parts) = parts {
-            if is_latency_signal {
+            if is_latency_signal && !permits.has_read_archive() {
                 node.store
                     .segments
                     .scheduler()

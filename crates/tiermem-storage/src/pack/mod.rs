@@ -56,7 +56,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{Attribute, GetRange, PutMode, PutOptions};
-use tiermem_admission::{Admission, FlowId, Resource};
+use tiermem_admission::{Admission, FlowId, Resource, record_archive_wait};
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{BootId, PACK_CONTENT_TYPE, PackId, api::ArchiveTraffic};
 
@@ -253,6 +253,7 @@ impl PackStore {
         extents: &[Extent],
         priority: Priority,
     ) -> Result<Vec<Bytes>> {
+        record_archive_wait();
         let mut payloads = vec![Bytes::new(); extents.len()];
         let mut reads = stream::iter(plan_ranges(extents, GET_LIMITS))
             .map(|planned| self.read_range(pack, planned, extents, priority))

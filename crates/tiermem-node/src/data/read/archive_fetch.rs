@@ -22,7 +22,7 @@ use super::bulk::{Parts, PlanSource};
 use super::inline_source::InlineSource;
 
 /// With this cost, small fetches reach the capacity for bytes and that for requests together.
-const MIN_FETCH_COST: u64 = 512 << 10;
+pub(super) const MIN_FETCH_COST: u64 = 512 << 10;
 
 type Fetch = BoxFuture<'static, Result<Parts>>;
 /// Whether the read is a touch, and the payload and the byte range of each slice.

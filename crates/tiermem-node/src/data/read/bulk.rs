@@ -71,9 +71,17 @@ impl Reader {
                 permits.reserve_memory(permits.get_reserved_bytes() + bytes.min(max_bytes)).await?
             }
         }
-        match measure_payloads(&slices) <= max_bytes {
-            true => self.fetch_in_steps(slices, source).await,
-            false => self.fetch_sparse_slices(slices, source).await,
+        let payload_bytes = measure_payloads(&slices);
+        let is_local = !slices.iter().any(|slice| is_only_in_archive(&slice.payload));
+        let fetch = std::pin::pin!(async {
+            match payload_bytes <= max_bytes {
+                true => self.fetch_in_steps(slices, source).await,
+                false => self.fetch_sparse_slices(slices, source).await,
+            }
+        });
+        match is_local {
+            true => permits.run_local_fetch(payload_bytes.min(max_bytes), fetch).await,
+            false => fetch.await,
         }
     }
 

@@ -88,7 +88,10 @@ impl Reader {
         }
         permits.charge_call(payload_bytes);
         let plan = self.finish_plan(plan).await;
-        let parts = self.fetch(plan.slices.clone(), &inline_source).await;
+        let parts = {
+            let fetch = std::pin::pin!(self.fetch(plan.slices.clone(), &inline_source));
+            permits.run_local_fetch(payload_bytes, fetch).await
+        };
         Ok(Some(EarlyFetch { plan, parts, applied_index }))
     }
 }

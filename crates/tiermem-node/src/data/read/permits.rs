@@ -1,7 +1,13 @@
 //! The permits of one read. It begins as a small call, and only its plan shows whether it is one.
 
-use tiermem_admission::{Admission, CallKind, FlowId, Permit, Resource, compute_call_cost};
+use std::pin::Pin;
+
+use tiermem_admission::{
+    Admission, CallKind, FlowId, Permit, Resource, compute_call_cost, run_until_archive_wait,
+};
 use tiermem_proto::Result;
+
+use super::archive_fetch::MIN_FETCH_COST;
 
 pub(super) struct ReadPermits<'a> {
     admission: &'a Admission,
@@ -9,12 +15,14 @@ pub(super) struct ReadPermits<'a> {
     call: Option<Permit>,
     memory: Option<Permit>,
     memory_resource: Resource,
+    has_read_archive: bool,
 }
 
 impl<'a> ReadPermits<'a> {
     pub async fn admit(admission: &'a Admission, flow: FlowId) -> Result<Self> {
         let call = Some(admission.admit(Resource::Calls, flow, 1).await?);
-        Ok(Self { admission, flow, call, memory: None, memory_resource: Resource::CallMemory })
+        let (memory, memory_resource) = (None, Resource::CallMemory);
+        Ok(Self { admission, flow, call, memory, memory_resource, has_read_archive: false })
     }
 
     /// Records that a small read moves `bytes`.
@@ -25,6 +33,35 @@ impl<'a> ReadPermits<'a> {
     /// Returns the slot of a read that takes long, so that it keeps no small call waiting.
     pub fn release_call(&mut self) {
         self.call = None;
+    }
+
+    /// Runs a `fetch` of `bytes` that have local copies. If it goes to the archive instead, it continues under
+    /// the admission of archive reads, so that it keeps no read of local data waiting.
+    pub async fn run_local_fetch<T, F: Future<Output = Result<T>>>(
+        &mut self,
+        bytes: u64,
+        mut fetch: Pin<&mut F>,
+    ) -> Result<T> {
+        if let Some(result) = run_until_archive_wait(fetch.as_mut()).await {
+            return result;
+        }
+        self.release_call();
+        self.has_read_archive = true;
+        let admission =
+            self.admission.admit(Resource::ArchiveReads, self.flow, bytes.max(MIN_FETCH_COST));
+        let _permit = tokio::select! {
+            biased;
+            result = &mut fetch => return result,
+            permit = Box::pin(admission) => permit?,
+        };
+        // A greater reservation also covers a large plan.
+        self.memory.take_if(|permit| permit.get_cost() <= bytes);
+        fetch.await
+    }
+
+    /// Whether a fetch of [`Self::run_local_fetch`] has gone to the archive.
+    pub fn has_read_archive(&self) -> bool {
+        self.has_read_archive
     }
 
     /// Makes the read bulk work that holds `bytes` in memory. Only its first reservation waits.
