@@ -7,5 +7,6 @@ mod other_services;
 mod pack_store;
 mod protocol;
 mod recovery;
+mod throttling;
 mod uploads;
 mod wrong_clock;

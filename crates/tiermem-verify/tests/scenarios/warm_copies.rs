@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tiermem_proto::{GroupKey, Location, Tier};
+use tiermem_admission::Resource;
+use tiermem_proto::{GroupKey, Location, Tier, api};
 use tiermem_shard::PayloadRecord;
 use tiermem_verify::simulation::ArchiveFaults;
+use tiermem_verify::workload::Store;
 
-use crate::fixture::{GROUP_COUNT, Scenario, run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{
+    GROUP_COUNT, Scenario, run_script_once, run_script_with_options, sleep_seconds, wait_until,
+};
 use crate::placement::create_options;
 
 /// The rebuild starts after a sixth of it.
@@ -48,6 +52,78 @@ fn warm_copy_stays_if_it_cannot_be_rebuilt() -> Result<()> {
         sleep_seconds(60).await;
         let holders = scenario.list_holders(0);
         ensure!(holders == [holder].into(), "holders={holders:?}, expected {holder}");
+        Ok(())
+    })
+}
+
+#[test]
+fn reads_that_wait_for_the_archive_hold_no_permit_of_local_reads() -> Result<()> {
+    run_with_warm_group(async |scenario, holder| {
+        scenario.cluster.power_off(holder);
+        sleep_seconds(8).await;
+        scenario.cluster.archive.set_latency(3000..3001);
+        let node = scenario.get_service(scenario.find_leader()?)?.get_node()?.clone();
+        let get_used_costs = async {
+            sleep_seconds(2).await;
+            [Resource::Calls, Resource::Bulk, Resource::ArchiveReads]
+                .map(|resource| node.store.admission.get_status(resource).used_cost)
+        };
+        let (result, costs) = tokio::join!(biased; scenario.read(0), get_used_costs);
+        ensure!(costs[..2] == [0, 0] && costs[2] > 0, "costs={costs:?}");
+        result.map(drop)
+    })
+}
+
+#[test]
+fn rebuild_reads_each_pack_with_few_requests_that_are_not_urgent() -> Result<()> {
+    const PACK_COUNT: usize = 8;
+    let mut options = create_options(3600);
+    options.config.cluster.failure_timeout = FAILURE_TIMEOUT;
+    options.config.nvme.capacity = bytesize::ByteSize::gib(1);
+    run_script_once(options, async |scenario| {
+        let list_holders = || {
+            let payloads = scenario.cluster.list_live_payloads().into_iter();
+            let copies = payloads.flat_map(|(_, payload)| payload.locations);
+            Vec::from_iter(copies.filter_map(|copy| Some(copy.holder()?.0 as usize - 1)))
+        };
+        // Each pack has groups from the whole key range.
+        for round in 1..=PACK_COUNT {
+            for index in 0..16 {
+                let data = vec![index as u8; 512 << 10].into();
+                let request = api::CommitRequest {
+                    namespace: "files".into(),
+                    group: format!("{index:02}-{round}"),
+                    puts: vec![api::Put { name: "file".into(), data, ..Default::default() }],
+                    ..Default::default()
+                };
+                scenario.client.commit(request).await?;
+            }
+            wait_until("the files are warm", 30, async || list_holders().len() == 16 * round)
+                .await?;
+        }
+        let (holder, pack_count) =
+            (list_holders()[0], scenario.list_referenced_packs().len() as u64);
+        let count_gets = || -> Result<[u64; 2]> {
+            let mut counts = [0, 0];
+            for machine in (0..5).filter(|machine| *machine != holder) {
+                let traffic = scenario.get_service(machine)?.get_node()?.store.packs.get_traffic();
+                counts =
+                    [counts[0] + traffic.get_requests, counts[1] + traffic.urgent_get_requests];
+            }
+            Ok(counts)
+        };
+        let initial_counts = count_gets()?;
+        scenario.cluster.power_off(holder);
+        wait_until("all copies are rebuilt", 60, async || !list_holders().contains(&holder))
+            .await?;
+        let [get_count, urgent_count] = count_gets()?;
+        // Each of the four attempts may end within a pack.
+        let expected_counts = initial_counts[0] + 1..=initial_counts[0] + pack_count + 4;
+        ensure!(
+            expected_counts.contains(&get_count),
+            "{get_count} GETs, expected {expected_counts:?}"
+        );
+        ensure!(urgent_count == initial_counts[1], "urgent_count={urgent_count}");
         Ok(())
     })
 }
