@@ -7,7 +7,7 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 | Subject | Behavior |
 |---|---|
 | Ranges | One GET spans gaps of up to 1 MiB and reads up to 16 MiB, or 4 MiB of one large value. A larger read runs 16 GETs at a time. Concurrent readers of the same bytes share a GET. |
-| Classes | One [limiter](../design/archive-limiter.md) for each service: reads of clients, control requests, promotion (also moves and deletions), repair (also rebuilds, space relief and backups), upload, scrub. The first two wait only for a connection. Each later one yields for 2 s to the one before. |
+| Classes | One [limiter](../design/archive-limiter.md) for each service: reads of clients, control requests, promotion (also moves and deletions), repair (also space relief, backups and the rebuild of an active namespace), rebuild, upload, scrub. The first two wait only for a connection. Each later one yields for 2 s to the one before. |
 | Window | Background reads and writes each have a window in bytes, with 256 KiB for each request. It starts at 4 MiB, and doubles in each round trip without delay. Four promotions always run. |
 | Congestion | 503 or 429, or a round trip in which every request, or every read of a client, takes over twice the fastest of its size plus 50 ms. It shrinks the window, and below one request adds a pause of up to 16 s. The pause ends within 4.5 s of the last such signal. |
 | Connections | For each service 128 reads of clients, 64 control requests, 32 background reads and 32 writes; 16 of a kind that has had no answer for 2 s. For all services 256 reads of clients and 128 background requests. |

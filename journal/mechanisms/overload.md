@@ -16,7 +16,7 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 | `deletion_scans` | Commits whose deleted ranges cover over 8,000 present or recently deleted objects, or that have over 500 ranges | One commit | 3 s |
 | `search_memory` | The index pages that searches load | 256 MiB | None |
 | `search_steps` | The computations of searches, 100 for each | 1,600 | 2 s |
-| `archive_reads` | Reads of data that is only in the archive | 64 MiB | 10 s |
+| `archive_reads` | Reads from the archive, also in place of an unresponsive holder | 64 MiB | 10 s |
 
 **Small nodes.** The memory budget of a node is the limit of its cgroup, or the memory of its machine, minus `dram.capacity` and 1 GiB. Below a budget of 4 GiB, the capacities of `*_memory` and
 `stream_buffers` shrink in proportion, down to a quarter at 1 GiB. The largest calls remain possible, so many tenants that fill all of them at once can still take 1.25 GiB.

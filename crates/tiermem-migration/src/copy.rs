@@ -277,8 +277,8 @@ impl<'a> Copier<'a> {
         };
         let resource = match RequestClass::Promotion.apply_scope() {
             _ if has_upload => Resource::UploadMemory,
-            RequestClass::Promotion => Resource::PromotionMemory,
-            _ => Resource::RebuildMemory,
+            RequestClass::Rebuild => Resource::RebuildMemory,
+            _ => Resource::PromotionMemory,
         };
         let loaded_bytes = loaded().map(|item| item.task.payload.size).sum();
         let memory_permit = self.reserve_memory(resource, loaded_bytes).await;

@@ -7,7 +7,7 @@
 //!
 //! The rebuild of a zone takes long, and may not fit into the other nodes. It therefore begins with the
 //! groups that were used last, and the groups of a namespace that is in use do not wait for it.
-//! The other groups are rebuilt in the order of their packs, as [`RequestClass::Repair`].
+//! The other groups are rebuilt in the order of their packs. Both yield to the reads of clients.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -139,7 +139,11 @@ impl WarmCopyManager {
     pub(crate) async fn rebuild_active_namespaces(&self) -> Result<TaskReport> {
         let rebuild_page = |page: Vec<(GroupKey, ())>| async move {
             match self.plan_namespace_rebuilds(&page) {
-                Ok(jobs) => drop(self.attempt_runner.run_jobs(jobs, LOSS_CONCURRENCY).await),
+                Ok(mut jobs) => {
+                    jobs.sort_by_key(|job| job.first_source);
+                    let rebuild = self.attempt_runner.run_jobs(jobs, LOSS_CONCURRENCY);
+                    RequestClass::Repair.run_requests(rebuild).await;
+                }
                 Err(error) => tracing::debug!(%error, "cannot plan the rebuild of a namespace"),
             }
         };
@@ -208,7 +212,7 @@ impl WarmCopyManager {
                     return Ok(false);
                 };
                 let rebuild = self.rebuild_groups(&may_continue, groups, concurrency);
-                is_complete &= RequestClass::Repair.run_requests(rebuild).await?;
+                is_complete &= RequestClass::Rebuild.run_requests(rebuild).await?;
                 if cursor.is_none() {
                     break;
                 }

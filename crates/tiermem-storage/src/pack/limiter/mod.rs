@@ -45,6 +45,8 @@ pub enum RequestClass {
     Promotion,
     /// It replaces a copy, or frees space on a full tier.
     Repair,
+    /// The scan that replaces all warm copies of a node.
+    Rebuild,
     /// An upload that saves cost, and its read-back.
     Upload,
     /// A check of stored packs.
