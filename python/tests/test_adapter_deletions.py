@@ -37,6 +37,11 @@ def test_deletion_of_absent_data_is_a_conditional_commit(client, namespace, kind
     assert list(client.list_groups(namespace)) == []
 
 
+def test_replacement_of_an_absent_session_by_no_items_creates_no_group(client, namespace):
+    asyncio.run(TiermemSession("chat", client, namespace=namespace).replace_items([]))
+    assert list(client.list_groups(namespace)) == []
+
+
 def test_deletion_of_an_absent_item_is_no_touch_and_restarts_no_ttl(client, namespace):
     store, group = TiermemStore(client, namespace=namespace), client.group(namespace, "user.")
     group.commit({"i/key": b""}, idle_time=3600)

@@ -18,6 +18,9 @@ from ._group import GroupBase
 from ._operation import Operation
 from ._types import NameRange, Object, RangeRead
 
+EMPTY_RANGE = NameRange(start="\0", end="\0")
+"""Its deletion changes the version of a group. Unlike an empty commit, it creates no group."""
+
 _ALL_OBJECTS = select_prefix("")
 
 
@@ -85,7 +88,7 @@ def commit_deletion(
     if not (inventory.version and keeps_group) and all(map(is_own, inventory.objects)):
         yield from _group.commit(group, delete_group=True, if_version=inventory.version)
     else:
-        ranges = select_own_ranges(inventory.objects, is_own) or [NameRange(start="\0", end="\0")]
+        ranges = select_own_ranges(inventory.objects, is_own) or [EMPTY_RANGE]
         yield from _group.commit(group, delete_ranges=ranges, if_version=inventory.version)
 
 

@@ -29,7 +29,7 @@ from ._adapter import (
 from ._errors import ConflictError
 from ._group import GroupBase
 from ._operation import Operation
-from ._own_objects import delete_objects, read_inventory, select_own_ranges
+from ._own_objects import EMPTY_RANGE, delete_objects, read_inventory, select_own_ranges
 from ._types import NameRange, Object, ObjectRead, RangeRead
 
 _FORMAT_VERSION = 1
@@ -265,7 +265,7 @@ def replace_all(group: GroupBase, values: list[bytes], if_version: int | None) -
             return (yield from replace_all(group, values, version))
         yield from backoff.wait()
     _, objects = yield from read_inventory(group, replace(_ITEM_RANGE, limit=MAX_COUNT))
-    ranges = select_own_ranges(objects, _is_own_object, _ITEM_RANGE.end)
+    ranges = select_own_ranges(objects, _is_own_object, _ITEM_RANGE.end) or [EMPTY_RANGE]
     puts = _assign_names(values, 0)
     result = yield from _group.commit(group, puts, delete_ranges=ranges, if_version=if_version)
     return result.version
