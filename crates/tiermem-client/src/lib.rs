@@ -37,6 +37,7 @@ mod forwarded_streams;
 #[cfg(test)]
 mod fuzzing;
 mod group;
+mod import_window;
 mod late_commits;
 mod listing;
 #[doc(hidden)]

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::channel::ChannelFactory;
+use crate::import_window::ImportWindows;
 use crate::locks::RwLock;
 use crate::peer::{Connection, Peer, ProbeFailure};
 use crate::shard_map::{ShardMap, Target};
@@ -115,6 +116,7 @@ impl crate::Client {
 
 pub(crate) struct Router {
     pub channels: ChannelFactory,
+    pub import_windows: ImportWindows,
     seed_count: usize,
     /// Random, so that the clients of a large cluster begin with different seeds.
     seed_offset: usize,
@@ -137,6 +139,7 @@ impl Router {
         }
         Ok(Self {
             channels,
+            import_windows: ImportWindows::default(),
             seed_count,
             seed_offset: rand::random_range(0..seed_count),
             creation_time: Instant::now(),

@@ -25,6 +25,8 @@ use crate::{Bytes, Client, Error, Result, limits};
 
 /// A larger commit would delay the other calls of the pipeline.
 const MAX_PIPELINED_BYTES: usize = 256 << 10;
+/// A larger import may wait in the queue for bulk work, and would hold a permit of the pipeline meanwhile.
+const MAX_PIPELINED_IMPORT_BYTES: usize = 4 << 10;
 /// Larger commits are streamed.
 const MAX_UNARY_BYTES: usize = 2 << 20;
 /// The size of a data part.
@@ -70,7 +72,19 @@ impl Client {
     ///
     /// Without `request_id` the client issues one. With one, the call is a retry: an error that is
     /// not the recorded result of the ID ends as `OutcomeUnknown`.
+    ///
+    /// An import first waits while earlier imports to its shard are slow. Its timeout starts afterwards.
     pub fn commit(&self, request: CommitRequest) -> BoxFuture<'_, Result<CommitResponse>> {
+        match request.imported.is_some() && !self.options.forwarding {
+            true => Box::pin(self.commit_import(request)),
+            false => self.send_commit(request),
+        }
+    }
+
+    pub(crate) fn send_commit(
+        &self,
+        request: CommitRequest,
+    ) -> BoxFuture<'_, Result<CommitResponse>> {
         Box::pin(async move {
             let request_bytes = request.encoded_len();
             if request_bytes > MAX_UNARY_BYTES {
@@ -87,8 +101,10 @@ impl Client {
             }
             let (request, state) = (&request, self.begin_write(request.request_id));
             let state = state.with_requirement(Requirement::find_for_commit(request));
+            let max_pipelined_bytes =
+                request.imported.map_or(MAX_PIPELINED_BYTES, |_| MAX_PIPELINED_IMPORT_BYTES);
             self.run_commit(request, state, true, |attempt, request| async move {
-                if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
+                if attempt.can_use_pipeline() && request_bytes <= max_pipelined_bytes {
                     return attempt.send_pipelined_commit(request).await;
                 }
                 let response =
