@@ -22,7 +22,7 @@ use crate::locks::Mutex;
 use crate::shard_map::Target;
 use crate::{Client, Error, ErrorKind, Result, limits};
 
-/// A smaller commit counts as this many bytes, which it reserves in the memory of its node.
+/// A smaller commit counts as this many bytes, so the highest limit admits 256 commits, as the pipeline does.
 const MIN_COST_BYTES: usize = 256 << 10;
 const INITIAL_LIMIT_BYTES: usize = 2 << 20;
 const MAX_LIMIT_BYTES: usize = 64 << 20;

@@ -25,8 +25,6 @@ use crate::{Bytes, Client, Error, Result, limits};
 
 /// A larger commit would delay the other calls of the pipeline.
 const MAX_PIPELINED_BYTES: usize = 256 << 10;
-/// A larger import may wait in the queue for bulk work, and would hold a permit of the pipeline meanwhile.
-const MAX_PIPELINED_IMPORT_BYTES: usize = 4 << 10;
 /// Larger commits are streamed.
 const MAX_UNARY_BYTES: usize = 2 << 20;
 /// The size of a data part.
@@ -101,10 +99,8 @@ impl Client {
             }
             let (request, state) = (&request, self.begin_write(request.request_id));
             let state = state.with_requirement(Requirement::find_for_commit(request));
-            let max_pipelined_bytes =
-                request.imported.map_or(MAX_PIPELINED_BYTES, |_| MAX_PIPELINED_IMPORT_BYTES);
             self.run_commit(request, state, true, |attempt, request| async move {
-                if attempt.can_use_pipeline() && request_bytes <= max_pipelined_bytes {
+                if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
                     return attempt.send_pipelined_commit(request).await;
                 }
                 let response =

@@ -1,8 +1,8 @@
 //! The admission of one commit. A small commit takes slots. A large one takes memory, and its copies
 //! are written in steps of bulk work.
 //!
-//! The latency of small calls throttles bulk work. An import is never such a call, because it would throttle
-//! itself. It is bulk work even if it is small, unless its operations cost more than its bytes.
+//! The latency of small commits throttles bulk work. That of an import does not, because it would throttle
+//! the large commits of the same import.
 
 use prost::Message;
 use tiermem_admission::{
@@ -44,11 +44,7 @@ impl CommitPermit {
             let memory_bytes = self.request_bytes.max(BULK_STEP_BYTES);
             return self.admit_bulk_work(admission, self.flow.to_commit_flow(), memory_bytes);
         }
-        let operation_bytes = operation_count.max(1) * OPERATION_BYTES;
-        if self.is_import && self.request_bytes > operation_bytes {
-            return self.admit_bulk_work(admission, self.flow.to_commit_flow(), SMALL_CALL_BYTES);
-        }
-        let cost = compute_call_cost(self.request_bytes + operation_bytes);
+        let cost = compute_call_cost(self.request_bytes + operation_count * OPERATION_BYTES);
         self.call = Some(admission.admit(Resource::Calls, self.flow, cost).await?);
         Ok(())
     }
@@ -94,35 +90,16 @@ impl CommitPermit {
 mod tests {
     use super::*;
 
-    /// Returns whether the commit is bulk work, and whether its end makes the node throttle bulk work.
-    async fn run_commit(is_import: bool, put_count: u64, put_bytes: usize) -> (bool, bool) {
-        let put = api::Put { data: vec![0; put_bytes].into(), ..Default::default() };
-        let request = api::CommitRequest {
-            puts: vec![put; put_count as usize],
-            imported: is_import.then_some(api::commit_request::Imported::IdleTimeUs(1)),
-            ..Default::default()
-        };
-        let (admission, mut permit) = (Admission::default(), CommitPermit::new("", &request));
-        let full_capacity = admission.get_status(Resource::Bulk).capacity;
-        permit.admit_call(&admission, put_count).await.unwrap();
-        let is_bulk_work = permit.is_bulk_work();
-        permit.finish_call();
-        (is_bulk_work, admission.get_status(Resource::Bulk).capacity < full_capacity)
-    }
-
     #[tokio::test(start_paused = true)]
-    async fn import_yields_to_turns_and_never_throttles_itself() {
-        let cases = [
-            ("turn", (false, 2, 8 << 10), (false, true)),
-            ("import of a file", (true, 1, 100 << 10), (true, false)),
-            ("import of small objects", (true, 1000, 100), (false, false)),
-        ];
-        for (case_name, (is_import, put_count, put_bytes), expected) in cases {
-            assert_eq!(
-                run_commit(is_import, put_count, put_bytes).await,
-                expected,
-                "case: {case_name}"
-            );
+    async fn small_commit_throttles_bulk_work_unless_it_is_an_import() {
+        for imported in [None, Some(api::commit_request::Imported::IdleTimeUs(1))] {
+            let request = api::CommitRequest { imported, ..Default::default() };
+            let (admission, mut permit) = (Admission::default(), CommitPermit::new("", &request));
+            let full_capacity = admission.get_status(Resource::Bulk).capacity;
+            permit.admit_call(&admission, 1).await.unwrap();
+            permit.finish_call();
+            let is_throttled = admission.get_status(Resource::Bulk).capacity < full_capacity;
+            assert_eq!(is_throttled, imported.is_none(), "imported: {imported:?}");
         }
     }
 }
