@@ -94,6 +94,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Where the time goes](design/where-the-time-goes.md)
 - [The main job on 300 machines](design/full-size.md)
 - [The time of a build and of CI](design/build-time.md)
+- [The benchmark of a cooling wave, and its baseline](design/cooling-wave-benchmark.md)
 - [Demotion waves](design/wave.md)
 - [What slow commits wait for in a wave](design/wave-stalls.md)
 - [A wave on a disk that stalls in episodes](design/wave-write-cache.md)
@@ -161,6 +162,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Bounding queues in bytes](design/queue-bounds.md)
 - [Connection limits](design/connection-limits.md)
 - [Tenant isolation](design/tenant-isolation.md)
+- [Imports that slow down instead of timing out](design/import-flow-control.md)
 - [Retry storms, and why connections are not suspended](design/retry-storm.md)
 
 ## Interfaces and adapters

@@ -32,6 +32,9 @@ A tenant is not throttled while its mean demand over 2 s is below both 64 slots 
 The [metrics](../../docs/operations/monitoring.md) `tiermem_admission_*` show the capacities, the queueing delays and the rejections.
 [Interference](../../docs/reference/interference.md#neighbors) has measurements.
 
+**Imports.** Their latency steers no throttle. A client admits them in arrival order while less than a limit is in flight to their shard; each counts at least 256 KiB. The limit starts at 2 MiB,
+and stays below 64 MiB. A commit that takes over 1 s, or a tenth of the timeout, lowers it by half of its size. Any other raises it by a quarter of its size, if half of the limit is in use.
+
 **Slow clients.** A call runs to its end whether or not its client reads. A stream is *stalled* if its client transfers less than
 64 KiB in 3 s. While a node is out of connections, or of request, metadata, call or response memory, it ends the stalled streams that exceed
 `stalled_memory`, each of which counts at least 2 MiB. It closes a connection whose socket is not read for 60 s, or for 3 s if

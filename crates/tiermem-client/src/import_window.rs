@@ -6,7 +6,8 @@
 //!
 //! Invariants:
 //! - A commit waits only while another one is in flight to its shard.
-//! - The wait fails, without effect, once the shard has completed no import for a whole timeout.
+//! - The wait ends once the shard has answered no import for a whole timeout. The commit is then sent beyond
+//!   the limit, so it ends also if the shard is down, or if nobody polls the commits in flight.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use prost::Message;
 use tiermem_proto::GroupKey;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::api::{CommitRequest, CommitResponse};
 use crate::locks::Mutex;
@@ -36,10 +37,7 @@ pub(crate) struct ImportWindows(Mutex<BTreeMap<Option<u32>, Arc<ImportWindow>>>)
 struct WindowState {
     limit_bytes: usize,
     in_flight_bytes: usize,
-    /// When the shard last answered.
-    answer_time: Option<Instant>,
-    /// The error of the latest commit, if it has timed out.
-    timeout_error: Option<Error>,
+    answer_time: Instant,
 }
 
 struct ImportWindow {
@@ -66,34 +64,33 @@ impl Default for ImportWindow {
         let state = WindowState {
             limit_bytes: INITIAL_LIMIT_BYTES,
             in_flight_bytes: 0,
-            answer_time: None,
-            timeout_error: None,
+            answer_time: Instant::now(),
         };
         Self { state: Mutex::new(state), turn: Default::default(), release: Notify::new() }
     }
 }
 
 impl ImportWindow {
-    async fn acquire_permit(&self, cost_bytes: usize, timeout: Duration) -> Result<Permit<'_>> {
-        let arrival_time = Instant::now();
+    async fn acquire_permit(&self, cost_bytes: usize) -> Permit<'_> {
         let _turn = self.turn.lock().await;
         loop {
             {
                 let mut state = self.state.lock();
-                let idle_time =
-                    state.answer_time.unwrap_or(arrival_time).max(arrival_time).elapsed();
-                if let Some(cause) = state.timeout_error.as_ref().filter(|_| idle_time >= timeout) {
-                    return Err(Error::unavailable(format!(
-                        "the import was not sent, because its shard has completed none within the \
-                         timeout of {timeout:?}; the previous one failed: {cause}"
-                    )));
-                }
                 if state.in_flight_bytes < state.limit_bytes {
                     state.in_flight_bytes += cost_bytes;
-                    return Ok(Permit { window: self, cost_bytes });
+                    return Permit { window: self, cost_bytes };
                 }
             }
             self.release.notified().await;
+        }
+    }
+
+    /// Returns once `timeout` has passed since both this call and the latest answer.
+    async fn wait_for_inactivity(&self, timeout: Duration) {
+        let mut deadline = Instant::now() + timeout;
+        while Instant::now() < deadline {
+            sleep_until(deadline).await;
+            deadline = self.state.lock().answer_time + timeout;
         }
     }
 
@@ -104,26 +101,26 @@ impl ImportWindow {
         request_bytes: usize,
         timeout: Duration,
         commit: impl Future<Output = Result<T>>,
-    ) -> Result<Result<T>> {
-        let permit = self.acquire_permit(request_bytes.max(MIN_COST_BYTES), timeout).await?;
+    ) -> Result<T> {
+        let cost_bytes = request_bytes.max(MIN_COST_BYTES);
+        let _permit = tokio::select! {
+            biased;
+            permit = self.acquire_permit(cost_bytes) => Some(permit),
+            () = self.wait_for_inactivity(timeout) => None,
+        };
         let start_time = Instant::now();
         let result = commit.await;
         let mut state = self.state.lock();
         if start_time.elapsed() > MAX_TARGET_LATENCY.min(timeout / 10) {
-            state.limit_bytes = state.limit_bytes.saturating_sub(permit.cost_bytes / 2).max(1);
+            state.limit_bytes = state.limit_bytes.saturating_sub(cost_bytes / 2).max(1);
         } else if 2 * state.in_flight_bytes >= state.limit_bytes {
-            state.limit_bytes = (state.limit_bytes + permit.cost_bytes / 4).min(MAX_LIMIT_BYTES);
+            state.limit_bytes = (state.limit_bytes + cost_bytes / 4).min(MAX_LIMIT_BYTES);
         }
-        let is_timeout = |error: &&Error| {
-            matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
-        };
-        state.timeout_error = result.as_ref().err().filter(is_timeout).cloned();
-        if state.timeout_error.is_none() {
-            state.answer_time = Some(Instant::now());
+        let kind = result.as_ref().err().map(Error::kind);
+        if !matches!(kind, Some(ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)) {
+            state.answer_time = Instant::now();
         }
-        // The permit takes the lock when it is dropped.
-        drop(state);
-        Ok(result)
+        result
     }
 }
 
@@ -139,10 +136,9 @@ impl Client {
         }
         let shard_id = self.router.find_shard_id(target);
         let window = self.router.import_windows.0.lock().entry(shard_id).or_default().clone();
-        let (request_bytes, state) = (request.encoded_len(), self.begin_write(request.request_id));
-        let result =
-            window.run_commit(request_bytes, self.options.timeout, self.send_commit(request));
-        result.await.map_err(|error| state.qualify_error(error))?
+        window
+            .run_commit(request.encoded_len(), self.options.timeout, self.send_commit(request))
+            .await
     }
 }
 
@@ -177,10 +173,7 @@ mod tests {
         let results =
             join_all(commits.map(|window| window.run_commit(COMMIT_BYTES, TIMEOUT, send_commit())))
                 .await;
-        (
-            results.iter().filter(|result| !matches!(result, Ok(Ok(())))).count(),
-            start_time.elapsed(),
-        )
+        (results.iter().filter(|result| result.is_err()).count(), start_time.elapsed())
     }
 
     #[tokio::test(start_paused = true)]
@@ -197,19 +190,18 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn waiting_imports_fail_when_their_node_completes_nothing() {
         let (failed_count, duration) = import_commits(Duration::from_secs(3600), 1, 2000).await;
-        assert_eq!((failed_count, duration), (2000, TIMEOUT));
+        assert_eq!((failed_count, duration), (2000, 2 * TIMEOUT));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn cancelled_imports_return_their_share() {
+    async fn imports_that_are_not_polled_or_are_cancelled_block_no_other() {
         let window = ImportWindow::default();
         let hang =
             || window.run_commit(COMMIT_BYTES, TIMEOUT, std::future::pending::<Result<()>>());
-        assert!(timeout(TIMEOUT, join_all([hang(), hang(), hang()])).await.is_err());
-        assert!(matches!(
-            window.run_commit(COMMIT_BYTES, TIMEOUT, async { Ok(()) }).await,
-            Ok(Ok(()))
-        ));
+        let mut unpolled = Box::pin(join_all([hang(), hang(), hang()]));
+        assert!(timeout(TIMEOUT / 10, &mut unpolled).await.is_err());
+        assert!(window.run_commit(COMMIT_BYTES, TIMEOUT, async { Ok(()) }).await.is_ok());
+        drop(unpolled);
         assert_eq!(window.state.lock().in_flight_bytes, 0);
     }
 }
