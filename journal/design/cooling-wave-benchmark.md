@@ -32,11 +32,38 @@ or four more atomic additions. None of this was timed.
 
 ## Baseline of acfe92bb
 
-BASELINE
+The release build of acfe92bb ran on 8 vCPUs, driven by a development build of the benchmark. The five nodes and the archive shared one ext4 on a loop device in memory, capped at 1,900 MB/s of reads and 1,150 MB/s
+of writes. That disk has no flash latency. Other cores of the machine were saturated. Each column is **one run,** without an error or a wrong answer.
+
+```sh
+tiermem-bench wave --tiermem-binary OLD --wave-size 1.8GB --groups 5000 --rate RATE --warmup 45 --quiet 20 --reclamation-timeout 85
+```
+
+| Figure | 800 turns/s | 1,500 turns/s | Target |
+|---|---|---|---|
+| Duration; the limit is 13 s | 78 s | Not done after 173 s | |
+| Nodes have migrated: half; the last | 9.5; 15 s | 13.5; 69 s | |
+| Nodes have freed: half; the last | 64; 78 s | Never | |
+| Freed MB/s: all nodes; the slowest | 22; 3.5 | Below 0 | 139; 27.8 |
+| Bytes for each freed one: written; compacted; downloaded | 1.4; 1.5; 1.6 | | 0.3; 0; 1.3 |
+| Uploaded over kept bytes: in the wave; before it | 1.15; 1.13 | 1.12; 1.15 | |
+| Recall p99 in ms: quiet; wave; quiet | 3.9; 4.5; 3.5 | 6.2; 5.7; 8.3 | |
+| Ratio of recall p99; in the worst 10 s; of commit p99 | 1.30; 2.13; 1.30 | 0.91; 1.10; 0.91 | 1.2; 1.5; 1.5 |
+| `cost_ratio` | 1.23 | 2.08 | 1.15 |
+| Garbage in GB: before the wave; at the end | 1.8; 1.8 | 3.8; 9.6 | |
+
+- **At 1,500 turns/s, acfe92bb has no steady state.** Its uploads keep up, with `fresh_ratios` of 1.1 to 1.2, but its garbage grows by about 100 MB/s in the quiet period. The scheduler is then saturated with and without
+  the wave, so the ratios below 1 mean nothing. That is why the ratios count only with the gates, and why the report has the growth of the garbage.
+- The scripts measured 33 MB/s, 2.2 written bytes and a recall ratio of 1.6 to 1.9. Their turns were not uploaded. Here the compaction of the turns runs in the quiet period too, and the wave displaces a part of it,
+  so the traffic above the quiet rate is lower than that of the wave itself. The ratio covers all 78 s, and not only the migration.
+- An earlier run at 800 turns/s, with a warmup of 60 s, had migrated after 11 s, and was stopped 138 s later with a node not yet done. So the duration varies by a factor of two at this size.
+- The default size of 8.34 GB, and `--nodes-per-disk 1`, were not run.
 
 ## Twelve nodes, four services and two generators
 
-PROOF
+The first run had TLS and three zones, on cores that compilers had saturated, so only its mechanics count. Four nodes were stopped for 18 s and restarted, and one generator got SIGTERM in its final read.
+Both generators reported, all 12 nodes were sampled, and the report found the outage and named a stopped node as the last one. The wave started on time after an import of 66 s, and migrated completely, but it freed no space.
+A test in `crates/tiermem/tests/benchmarks.rs` pauses all nodes during an import.
 
 ## Limits of the method
 
