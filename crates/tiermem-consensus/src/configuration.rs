@@ -14,7 +14,7 @@ pub(crate) enum Change {
         removed: NodeId,
     },
     LeaveJoint,
-    /// Starts or ends a core. It needs `Feature::CORE_QUORUMS`.
+    /// Starts or ends a core.
     SetCore(Option<Core>),
 }
 

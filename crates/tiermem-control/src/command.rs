@@ -92,10 +92,9 @@ pub enum Command {
     AdvanceLossHold(crate::LossHold),
     /// Records failed nodes, or a planned stop.
     Outage(crate::OutageCommand),
-    /// As `Register` for each node, except that it skips the lost ones. It needs `Feature::LARGE_MAPS`.
+    /// As `Register` for each node, except that it skips the lost ones.
     RegisterNodes(Vec<NodeInfo>),
-    /// As `Policy`, but a conflict unless the policy has the expected value. It needs
-    /// `Feature::CONDITIONAL_POLICY_CHANGES`.
+    /// As `Policy`, but a conflict unless the policy has the expected value.
     ChangePolicyIf(Box<crate::ClusterPolicy>, crate::PolicyCommand),
 }
 

@@ -56,7 +56,7 @@ pub enum OutageCommand {
         /// The cluster time.
         time_us: u64,
     },
-    /// Adds to [`Outages::start_times_us`]. It needs [`Feature::OUTAGE_START_TIMES`].
+    /// Adds to [`Outages::start_times_us`].
     RecordStartTimes(BTreeMap<NodeId, u64>),
 }
 

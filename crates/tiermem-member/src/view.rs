@@ -428,7 +428,7 @@ impl ClusterView {
         }
     }
 
-    /// Durably records a declaration of cluster version 4, or that this node itself is lost.
+    /// Durably records lost nodes without commit floors. A node uses it for itself.
     pub async fn add_lost_nodes(&self, declared: LostNodes) -> Result<()> {
         {
             let mut record = self.record.write();

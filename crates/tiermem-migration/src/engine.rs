@@ -10,7 +10,6 @@ use tiermem_holder::PayloadStore;
 use tiermem_member::Member;
 use tiermem_placement::reconciler::Task;
 use tiermem_placement::{Policy, Purpose};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{AgingTime, FileId, GroupKey, NodeId, Result};
 use tiermem_replica::{ReplicaHost, Shard};
 use tiermem_shard::{FileRecord, GroupRecord, ShardExtension, ShardRecord, query};
@@ -141,11 +140,6 @@ impl Engine {
 
     pub fn get_shard_record(&self) -> Result<ShardRecord> {
         self.member.check_index(query::get_shard(&self.shard.take_snapshot().rows))
-    }
-
-    /// Whether the shard has activated a cluster version with stamps.
-    pub fn has_ttl_stamps(&self) -> Result<bool> {
-        Ok(self.get_shard_extension()?.cluster_version.supports(Feature::TTL_STAMPS))
     }
 
     pub fn get_shard_extension(&self) -> Result<ShardExtension> {

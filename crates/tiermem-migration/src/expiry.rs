@@ -38,12 +38,6 @@ impl TtlManager {
             let page = self.engine.member.check_index(page)?;
             if !page.is_empty() {
                 let bounds = self.engine.member.clock.fetch_recent_bounds().await?;
-                // Without stamps, the commits in flight may still have to raise their TTL starts.
-                if self.engine.member.clock.has_recent_forward_step()
-                    && !self.engine.has_ttl_stamps()?
-                {
-                    return Ok(TaskReport::DONE.run_after(CLOCK_RETRY_INTERVAL));
-                }
                 let time =
                     time.min(self.engine.member.get_map().convert_to_ttl_time(bounds.earliest_us));
                 let due_count = page.partition_point(|(expiry_time, _)| *expiry_time < time);

@@ -3,9 +3,8 @@
 //! The leader has the live payloads moved out of each pack that has a dead payload of a group with a
 //! deletion, and waits until `packs` has deleted it under the deletion rule.
 //!
-//! Invariant: a pass keeps its bounds and its selection of packs after an error and, from cluster version 6
-//! on, after a split or a change of the leader. Later writes therefore add no pack and no backup to it, and
-//! each attempt has less to do.
+//! Invariant: a pass keeps its bounds and its selection of packs after an error, a split or a change of the
+//! leader. Later writes therefore add no pack and no backup to it, and each attempt has less to do.
 
 mod rewrite;
 mod selection;

@@ -107,7 +107,7 @@ impl Generator {
             ttl_start_time: TtlTime(self.time_us),
             ..Commit::new(request, group.clone(), operations)
         });
-        encode_entry(&command, codec::version::get_supported_versions().max).into()
+        encode_entry(&command).into()
     }
 }
 

@@ -21,7 +21,8 @@ use crate::{DurableTier, KindTargets, ObjectKind, Requirement, SegmentFence, Slo
 /// One entry of the log. [`crate::encode_entry`] and [`crate::decode_entry`] convert its stored form.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// Yields [`Outcome::Write`].
+    /// Yields [`Outcome::Write`]. Only [`crate::encode_entry`] encodes it.
+    #[serde(skip_serializing)]
     Commit(Commit),
     /// Hides all groups of a namespace at once. Yields [`Outcome::Write`].
     DeleteNamespace {
@@ -404,8 +405,8 @@ impl Operation {
 }
 
 /// An atomic change of one group. Its `serde` form is the entry of the cluster versions below 6.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "PositionalCommit", try_from = "PositionalCommit")]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "PositionalCommit")]
 pub struct Commit {
     /// Deduplicates retries.
     pub request: RequestKey,

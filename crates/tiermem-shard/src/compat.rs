@@ -1,20 +1,20 @@
-//! The positional commit entry of format 3 and of the cluster versions 4 and 5.
+//! Decodes the positional commit entry of format 3 and of the cluster versions 4 and 5.
 //!
 //! It is the `serde` form of [`Commit`], so no other module sees it. The types here are frozen. A
-//! field that [`Commit`] gains must keep its default until the shard has activated its feature.
+//! field that [`Commit`] gains gets its default.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::{Extension, is_default};
+use serde::Deserialize;
+use tiermem_proto::codec::Extension;
 use tiermem_proto::{AgingTime, GroupKey, TtlTime};
 
 use crate::{
     Commit, Condition, NewPayload, ObjectKind, Operation, RequestKey, TrimBound, WriteGuard,
 };
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct PositionalCommit {
     request: RequestKey,
     group: GroupKey,
@@ -26,21 +26,21 @@ pub(crate) struct PositionalCommit {
     extension: Extension<CommitExtension>,
 }
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Deserialize)]
 #[serde(default)]
 struct CommitExtension {
-    #[serde(rename = "T", skip_serializing_if = "is_default")]
+    #[serde(rename = "T")]
     has_tags: bool,
-    #[serde(rename = "g", skip_serializing_if = "is_default")]
+    #[serde(rename = "g")]
     guard: WriteGuard,
     /// The bytes of each payload without locations, in the order of the operations.
-    #[serde(rename = "i", skip_serializing_if = "is_default")]
+    #[serde(rename = "i")]
     inline_data: Vec<Bytes>,
-    #[serde(rename = "m", skip_serializing_if = "is_default")]
+    #[serde(rename = "m")]
     is_import: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 enum PositionalOperation {
     DeleteGroup,
     DeleteRange {
@@ -78,37 +78,6 @@ enum PositionalOperation {
 fn list_inline_payloads(operations: &mut [Operation]) -> impl Iterator<Item = &mut NewPayload> {
     let payloads = operations.iter_mut().flat_map(Operation::get_payloads_mut);
     payloads.filter(|payload| payload.locations.is_empty())
-}
-
-impl From<Commit> for PositionalCommit {
-    fn from(commit: Commit) -> Self {
-        let Commit {
-            request,
-            group,
-            conditions,
-            mut operations,
-            time,
-            due_time,
-            ttl_start_time,
-            digest,
-            map_version,
-            has_tags,
-            is_import,
-            call_id: _,
-            cancelled_calls: _,
-            observed_version: _,
-            disputed_time: _,
-            defers_ttls: _,
-        } = commit;
-        let inline_data = list_inline_payloads(&mut operations)
-            .map_while(|payload| payload.inline_data.take())
-            .collect();
-        let guard = WriteGuard { digest, map_version, ..WriteGuard::default() };
-        let extension = CommitExtension { has_tags, guard, inline_data, is_import }.into();
-        let mut operations = downgrade_operations(operations);
-        operations.push(PositionalOperation::SetTtlStart(ttl_start_time));
-        Self { request, group, conditions, operations, time, due_time, extension }
-    }
 }
 
 impl TryFrom<PositionalCommit> for Commit {
@@ -150,35 +119,6 @@ impl TryFrom<PositionalCommit> for Commit {
             defers_ttls: false,
         })
     }
-}
-
-fn downgrade_operations(operations: Vec<Operation>) -> Vec<PositionalOperation> {
-    let mut converted = Vec::with_capacity(operations.len() + 1);
-    for operation in operations {
-        let is_uncompressed =
-            operation.get_payloads().iter().all(|p| p.uncompressed_size.is_none());
-        assert!(is_uncompressed, "a compressed payload needs a tagged entry");
-        let operation = match operation {
-            Operation::DeleteGroup => PositionalOperation::DeleteGroup,
-            Operation::DeleteRange { prefix, start, end } => {
-                PositionalOperation::DeleteRange { prefix, start, end }
-            }
-            Operation::Delete { name } => PositionalOperation::Delete { name },
-            Operation::Put { name, kind, metadata, if_absent, payloads, document, ttl_us } => {
-                assert!(document.is_none(), "search fields need a tagged entry");
-                assert!(ttl_us.is_none(), "a TTL needs a tagged entry");
-                PositionalOperation::Put { name, kind, metadata, if_absent, payloads }
-            }
-            Operation::Append { name, record_sizes, payloads, initial_offset } => {
-                converted.extend(initial_offset.map(PositionalOperation::SetInitialOffset));
-                PositionalOperation::Append { name, record_sizes, payloads }
-            }
-            Operation::Trim { name, bound } => PositionalOperation::Trim { name, bound },
-            Operation::SetTtl { .. } => panic!("a TTL needs a tagged entry"),
-        };
-        converted.push(operation);
-    }
-    converted
 }
 
 /// Fails for an order of `operations` that no release has written.

@@ -1,6 +1,6 @@
 //! The encoding of a [`Command`] as an entry of the log.
 //!
-//! From cluster version 6 on, a commit is [`COMMIT_TAG`] and a *record*. Each of its operations and
+//! A commit is [`COMMIT_TAG`] and a *record*. Each of its operations and
 //! payloads is a record too. A record has its required fields in a fixed order, then a tag byte and
 //! a value for each optional field that differs from its default, and then [`END_TAG`]. Every other
 //! entry is the positional encoding of its command.
@@ -26,43 +26,18 @@ const END_TAG: u8 = 0;
 /// shard may meet a lower version than that for which it was prepared.
 pub fn check_entry_version(command: &Command, version: ClusterVersion) -> Result<(), Error> {
     let Command::Commit(commit) = command else { return Ok(()) };
-    let has_fences = commit.call_id != 0
-        || !commit.cancelled_calls.is_empty()
-        || commit.observed_version.is_some();
-    if has_fences && !version.supports(Feature::LATE_COMMIT_FENCES) {
-        return Err(Error::unavailable(format!(
-            "the commit has call IDs or an observed version, but its shard is still at cluster version {version}"
-        )));
-    }
-    if commit.disputed_time.is_some() && !version.supports(Feature::DISPUTED_WRITE_TIMES) {
-        return Err(Error::unavailable(format!(
-            "the commit has a disputed write time, but its shard is still at cluster version {version}"
-        )));
-    }
     if !version.supports(Feature::OBJECT_TTLS) && commit.has_object_ttls() {
         return Err(Error::unavailable(format!(
             "the commit has TTLs of objects, but its shard is still at cluster version {version}"
         )));
     }
-    let is_unsupported = |operation: &Operation| {
-        let mut payloads = operation.get_payloads().iter();
-        !version.supports(Feature::COMPRESSION) && payloads.any(|p| p.uncompressed_size.is_some())
-            || !version.supports(Feature::SEARCH)
-                && matches!(operation, Operation::Put { document: Some(_), .. })
-    };
-    match commit.operations.iter().any(is_unsupported) {
-        true => Err(Error::unavailable(format!(
-            "the commit has compressed payloads or search fields, but its shard is still at cluster version {version}"
-        ))),
-        false => Ok(()),
-    }
+    Ok(())
 }
 
-/// Encodes `command` for the log of a shard that has activated `version`. It panics unless
-/// [`check_entry_version`] passes.
-pub fn encode_entry(command: &Command, version: ClusterVersion) -> Vec<u8> {
+/// Encodes `command` for the log of a shard for which [`check_entry_version`] passes.
+pub fn encode_entry(command: &Command) -> Vec<u8> {
     match command {
-        Command::Commit(commit) if version.supports(Feature::TAGGED_COMMITS) => {
+        Command::Commit(commit) => {
             let mut entry = Vec::with_capacity(estimate_entry_bytes(commit));
             entry.push(COMMIT_TAG);
             commit.encode_into(&mut entry);

@@ -93,7 +93,7 @@ pub enum ErasureStep {
     RecordDroppedWrites,
     /// Records [`UnrestoredData::Unreferenced`] as deleted, for the writes of a forgotten copy.
     RecordForeignWrites,
-    /// Stores the pass that [`find_resumable_pass`] returns. It needs `Feature::RESUMABLE_ERASURE`.
+    /// Stores the pass that [`find_resumable_pass`] returns.
     RecordArchivePass(ArchivePass),
 }
 

@@ -203,7 +203,7 @@ impl Locator<'_> {
     /// Adds the copies that the replicas have written with the entries. Usually there are three.
     async fn collect_copies(&self, batch: &mut [Candidate]) -> Result<()> {
         let Self { store, shard, .. } = *self;
-        // A build of cluster version 5 does not serve the call.
+        // No replica has written a copy of an inline payload.
         if batch.iter().all(|candidate| candidate.payload.inline_data.is_some()) {
             return Ok(());
         }

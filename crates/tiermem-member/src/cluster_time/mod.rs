@@ -52,8 +52,6 @@ const RECENT_ROUND_AGE: Duration = Duration::from_micros(TOLERANCE_US as u64);
 const ROUND_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(2);
 /// A caller that waits for samples requests another round after this time, in case the first has failed.
 const ROUND_RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// After a forward step of the time, the commits in flight have this long to raise their TTL starts.
-const EXPIRY_DELAY_AFTER_STEP: Duration = Duration::from_secs(3);
 /// Keeps the sums and differences of offsets from overflowing.
 const MAX_TIME_US: u64 = 1 << 62;
 
@@ -233,13 +231,6 @@ impl ClusterClock {
     /// `STABILITY_PERIOD`.
     pub fn is_stable(&self) -> bool {
         self.is_undisputed() && self.measure_age(self.state.read().step_time) >= STABILITY_PERIOD
-    }
-
-    /// Whether the time has stepped forward so recently that commits in flight may still have to raise
-    /// their TTL starts.
-    pub fn has_recent_forward_step(&self) -> bool {
-        let step_time = self.state.read().forward_step_time;
-        step_time.is_some_and(|time| self.measure_age(time) < EXPIRY_DELAY_AFTER_STEP)
     }
 
     /// Fails with `Unavailable` until a quorum has answered.

@@ -22,8 +22,6 @@ pub(super) struct State {
     pub min_valid_round_number: u64,
     /// When the time was last unconfirmed, or moved by more than `TOLERANCE_US`.
     pub step_time: Instant,
-    /// When the confirmed time last advanced by more than `TOLERANCE_US`.
-    pub forward_step_time: Option<Instant>,
     /// The offset of the local wall clock at the latest check for a suspension.
     pub wall_offset_us: i64,
     /// The highest offset in the message of a peer that is ahead, until a later round has checked it.
@@ -44,7 +42,6 @@ impl State {
             next_round_number: 1,
             min_valid_round_number: 1,
             step_time: start_time,
-            forward_step_time: None,
             wall_offset_us,
             message_offset_us: None,
             last_undisputed_time_us: 0,
@@ -117,9 +114,6 @@ impl State {
         let step_us = old_offset_us.zip(estimate.confirmed_offset_us).map(|(old, new)| new - old);
         if step_us.is_none_or(|step_us| step_us.abs() > TOLERANCE_US) {
             next.step_time = now;
-        }
-        if step_us > Some(TOLERANCE_US) {
-            next.forward_step_time = Some(now);
         }
         if next.has_valid_round() {
             next.message_offset_us = None;

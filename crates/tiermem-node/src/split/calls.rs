@@ -22,7 +22,7 @@ use crate::node::Node;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct WriteWithToken {
     token_id: Option<u64>,
-    /// The result of [`encode_entry`] at the version of the map.
+    /// The result of [`encode_entry`].
     entry: Bytes,
 }
 
@@ -125,7 +125,7 @@ impl Node {
     ) -> Result<WriteOutcome> {
         let version = self.member.check_index(shard.get_cluster_version())?;
         check_entry_version(command, version)?;
-        let entry = encode_entry(command, version);
+        let entry = encode_entry(command);
         let mut outcome = Outcome::Done;
         let propose = async {
             outcome = self.propose_with_token(shard, entry, Bytes::new(), token_id).await?;
@@ -171,7 +171,7 @@ impl Node {
         let reply = match map.access.check_token(token_id) {
             Err(denial) => Err(denial),
             Ok(()) => {
-                let entry = encode_entry(command, version).into();
+                let entry = encode_entry(command).into();
                 self.replicas.call_owner(key, WriteWithToken { token_id, entry }, timeout).await
             }
         };
@@ -191,7 +191,7 @@ impl Node {
         token_id: Option<u64>,
     ) -> Result<Outcome> {
         check_entry_version(command, shard_version)?;
-        let entry = encode_entry(command, shard_version);
+        let entry = encode_entry(command);
         let has_copies = attachment.is_empty();
         let outcome = self.propose_with_token(shard, entry, attachment, token_id).await?;
         let group = match command {

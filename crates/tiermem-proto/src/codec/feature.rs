@@ -1,7 +1,10 @@
 //! The features that need a cluster version, because an older build cannot read what they write.
 //!
 //! The comment of each feature starts with the version that it is checked against. "Shard" is the
-//! version in the `Shard` row, and "Map" is that of the cluster map, which rises first.
+//! version in the `Shard` row, and "Map" is that of the cluster map, which `finalize` raises first.
+//!
+//! This build proposes nothing below [`ClusterVersion::MIN_SERVED`]. A feature up to that version remains
+//! only for code that applies old entries, reads old state, or is a client of an old node.
 
 use super::version::ClusterVersion;
 

@@ -1,4 +1,4 @@
-//! The two encodings of a commit: their bytes, and the equality of their effects.
+//! The bytes of entries, and the effects of those that earlier releases have written.
 
 use bytes::Bytes;
 use proptest::collection::{btree_map, vec};
@@ -19,17 +19,15 @@ const RECORDED_LOG: &[u8] = include_bytes!("../fixtures/log-5.bin");
 const VERSION_6_LOGS: &[u8] = include_bytes!("../fixtures/log-6.bin");
 /// Four such logs of the release acfe92bb at cluster version 7, which also have the commands of that version.
 const VERSION_7_LOGS: &[u8] = include_bytes!("../fixtures/log-7.bin");
-/// The first entries of [`RECORDED_LOG`] have format 3, and the others the versions 4 and 5.
-const FORMAT_3_ENTRY_COUNT: usize = 50;
 
-fn decode_recorded_log() -> Vec<(Bytes, Bytes, u32)> {
+pub fn decode_recorded_log() -> Vec<(Bytes, Bytes, u32)> {
     let steps: Vec<_> = codec::decode(RECORDED_LOG).unwrap();
     assert_eq!(steps.len(), 300);
     steps
 }
 
-fn convert_entry(entry: &Bytes, version: ClusterVersion) -> Bytes {
-    encode_entry(&decode_entry(entry).unwrap(), version).into()
+fn convert_entry(entry: &Bytes) -> Bytes {
+    encode_entry(&decode_entry(entry).unwrap()).into()
 }
 
 pub fn create_commit_with_all_fields() -> Command {
@@ -76,11 +74,11 @@ pub fn create_commit_with_all_fields() -> Command {
 
 #[test]
 fn recorded_entries_keep_their_effect_in_every_encoding() {
-    for version in [None, Some(ClusterVersion::V5), Some(ClusterVersion::V6)] {
+    for is_converted in [false, true] {
         let mut shard = Shard::new();
         for (index, (entry, outcome, row_checksum)) in decode_recorded_log().iter().enumerate() {
-            let entry = version.map_or(entry.clone(), |version| convert_entry(entry, version));
-            let case = format!("entry {index}, converted to {version:?}");
+            let entry = if is_converted { convert_entry(entry) } else { entry.clone() };
+            let case = format!("entry {index}, is_converted={is_converted}");
             assert_eq!(shard.apply_entry(&entry), codec::decode(outcome).unwrap(), "{case}");
             let rows = codec::encode(&shard.list_rows());
             assert_eq!(codec::compute_checksum(&rows), *row_checksum, "{case}");
@@ -90,35 +88,26 @@ fn recorded_entries_keep_their_effect_in_every_encoding() {
 
 #[test]
 fn entries_of_version_6_keep_their_bytes_and_their_effect() {
-    check_recorded_logs(VERSION_6_LOGS, 3, ClusterVersion::V6);
+    check_recorded_logs(VERSION_6_LOGS, 3);
 }
 
 #[test]
 fn entries_of_version_7_keep_their_bytes_and_their_effect() {
-    check_recorded_logs(VERSION_7_LOGS, 4, ClusterVersion::V7);
+    check_recorded_logs(VERSION_7_LOGS, 4);
 }
 
-fn check_recorded_logs(fixture: &[u8], log_count: usize, version: ClusterVersion) {
+fn check_recorded_logs(fixture: &[u8], log_count: usize) {
     let logs: Vec<Vec<(Membership, Bytes, Bytes, u32)>> = codec::decode(fixture).unwrap();
     assert_eq!(logs.len(), log_count);
     for (log_index, log) in logs.into_iter().enumerate() {
         let mut shard = Shard::new();
         for (index, (membership, entry, outcome, row_checksum)) in log.into_iter().enumerate() {
             let case = format!("entry {index} of log {log_index}");
-            assert_eq!(convert_entry(&entry, version), entry, "{case}");
+            assert_eq!(convert_entry(&entry), entry, "{case}");
             shard.membership = membership;
             assert_eq!(shard.apply_entry(&entry), codec::decode(&outcome).unwrap(), "{case}");
             let rows = codec::encode(&shard.list_rows());
             assert_eq!(codec::compute_checksum(&rows), row_checksum, "{case}");
-        }
-    }
-}
-
-#[test]
-fn entries_below_version_6_have_the_recorded_bytes() {
-    for (entry, ..) in &decode_recorded_log()[FORMAT_3_ENTRY_COUNT..] {
-        for version in [ClusterVersion(4), ClusterVersion::V5] {
-            assert_eq!(convert_entry(entry, version), entry);
         }
     }
 }
@@ -141,14 +130,14 @@ fn tagged_entry_has_the_expected_bytes() {
         &[&[1, 6, 2, 1, 1, 1, b'c', 0, 3, 1, 4, 1, 0]],
     ];
     let (command, expected) = (create_commit_with_all_fields(), lines.concat().concat());
-    assert_eq!(encode_entry(&command, ClusterVersion::V6), expected);
+    assert_eq!(encode_entry(&command), expected);
     assert!(codec::decode::<Command>(&expected).is_err(), "a variant has the index of the tag");
     assert_eq!(decode_entry(&expected.into()), Ok(command));
 }
 
 #[test]
 fn inline_data_shares_the_buffer_of_a_tagged_entry() {
-    let entry = Bytes::from(encode_entry(&create_commit_with_all_fields(), ClusterVersion::V6));
+    let entry = Bytes::from(encode_entry(&create_commit_with_all_fields()));
     let Ok(Command::Commit(commit)) = decode_entry(&entry) else { panic!("expected a commit") };
     let data = commit.operations[4].get_payloads()[0].inline_data.as_ref().unwrap();
     assert!(entry.as_ptr_range().contains(&data.as_ptr()));
@@ -156,7 +145,7 @@ fn inline_data_shares_the_buffer_of_a_tagged_entry() {
 
 #[test]
 fn truncated_entry_and_unknown_or_repeated_tag_are_errors() {
-    let entry = Bytes::from(encode_entry(&create_commit_with_all_fields(), ClusterVersion::V6));
+    let entry = Bytes::from(encode_entry(&create_commit_with_all_fields()));
     for length in 0..entry.len() {
         assert!(decode_entry(&entry.slice(..length)).is_err(), "length {length}");
     }
@@ -216,7 +205,6 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
 }
 
 prop_compose! {
-    /// The request IDs and the digests come from small sets, so that some commits are retries.
     fn generate_commit()(
         (issue_time_us, group) in (0..200u64, "[f-h]"),
         condition in select(vec![
@@ -252,31 +240,16 @@ prop_compose! {
 }
 
 proptest! {
-    #![proptest_config(Config { cases: 128, rng_seed: RngSeed::Fixed(0), ..Default::default() })]
+    #![proptest_config(Config { cases: 2048, rng_seed: RngSeed::Fixed(0), ..Default::default() })]
 
     #[test]
-    fn both_encodings_have_the_same_outcomes_and_rows(
-        shard_version in 4..=8u32,
-        commits in vec(generate_commit(), 1..60),
-    ) {
-        let mut replicas = [ClusterVersion::V5, ClusterVersion::V6].map(|entry_version| {
-            let mut shard = Shard::new();
-            shard.apply(Command::ActivateVersion(ClusterVersion(shard_version)));
-            (shard, entry_version)
-        });
-        for commit in &commits {
-            let [positional, tagged] = replicas.each_mut().map(|(shard, entry_version)| {
-                let entry = encode_entry(commit, *entry_version).into();
-                assert_eq!(decode_entry(&entry).as_ref(), Ok(commit));
-                (shard.apply_entry(&entry), shard.list_rows())
-            });
-            prop_assert_eq!(positional, tagged);
-        }
+    fn tagged_entry_decodes_to_its_commit(commit in generate_commit()) {
+        prop_assert_eq!(decode_entry(&encode_entry(&commit).into()), Ok(commit));
     }
 }
 
 #[test]
-fn compressed_payload_needs_an_entry_of_version_6_and_a_larger_uncompressed_size() {
+fn compressed_payload_needs_a_larger_uncompressed_size() {
     let mut shard = Shard::new();
     shard.apply(Command::ActivateVersion(ClusterVersion::V6));
     for (size, is_valid) in [(10, false), (11, true), (1 << 20, true), ((1 << 20) + 1, false)] {
@@ -288,8 +261,5 @@ fn compressed_payload_needs_an_entry_of_version_6_and_a_larger_uncompressed_size
             is_valid,
             "size={size}"
         );
-        let command = Command::Commit(commit);
-        assert!(check_entry_version(&command, ClusterVersion::V5).is_err());
-        assert!(check_entry_version(&command, ClusterVersion::V6).is_ok());
     }
 }

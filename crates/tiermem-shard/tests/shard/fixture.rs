@@ -65,8 +65,7 @@ impl Shard {
     }
 
     pub fn apply_unverified(&mut self, command: Command) -> Outcome {
-        let version = query::get_shard_extension(&*self.snapshot()).unwrap().cluster_version;
-        self.apply_entry(&encode_entry(&command, version).into())
+        self.apply_entry(&encode_entry(&command).into())
     }
 
     pub fn apply_entry(&mut self, entry: &Bytes) -> Outcome {

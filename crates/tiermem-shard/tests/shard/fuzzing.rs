@@ -131,10 +131,15 @@ fn run_queries(index: &dyn IndexRead) -> bool {
 
 #[test]
 fn fuzz_shard_commands() {
-    let (shard, commands) = create_shard_and_commands();
-    let collection = Command::CollectGarbage { request_floor_us: 0 };
-    let seeds: Vec<_> =
-        commands.iter().map(|command| codec::encode(&[command, &collection][..])).collect();
+    let (shard, mut commands) = create_shard_and_commands();
+    commands.retain(|command| !matches!(command, Command::Commit(_)));
+    // Only the recorded entries have positional commits.
+    let recorded =
+        crate::entries::decode_recorded_log().into_iter().map(|(entry, ..)| entry.to_vec());
+    let commits = recorded.filter(|entry| entry[0] == 0).step_by(40);
+    let collection = encode_entry(&Command::CollectGarbage { request_floor_us: 0 });
+    let entries = commands.iter().map(encode_entry).chain(commits);
+    let seeds = Vec::from_iter(entries.map(|entry| [&[2], &entry[..], &collection].concat()));
     fuzz_bytes(&seeds, move |input| {
         let Ok(commands) = codec::decode::<Vec<Command>>(input) else { return false };
         let snapshot = shard.snapshot();
@@ -149,8 +154,7 @@ fn fuzz_tagged_commit() {
     let (shard, mut commands) = create_shard_and_commands();
     commands.retain(|command| matches!(command, Command::Commit(_)));
     commands.push(crate::entries::create_commit_with_all_fields());
-    let version = codec::version::get_supported_versions().max;
-    let seeds: Vec<_> = commands.iter().map(|command| encode_entry(command, version)).collect();
+    let seeds: Vec<_> = commands.iter().map(encode_entry).collect();
     fuzz_bytes(&seeds, move |input| {
         let Ok(command) = decode_entry(&Bytes::copy_from_slice(input)) else { return false };
         let snapshot = shard.snapshot();

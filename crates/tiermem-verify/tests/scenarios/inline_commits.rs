@@ -47,7 +47,7 @@ async fn put_inline_object(scenario: &Scenario, name: &str, data: &'static str) 
     let request = RequestKey { issue_time_us: node.member.get_request_time_us(), nonce };
     let (shard, time) = (node.replicas.find_led_shard(&group)?, node.member.get_aging_time());
     let commit = Commit { time, due_time: time, ..Commit::new(request, group, vec![put]) };
-    let entry = encode_entry(&Command::Commit(commit), shard.get_cluster_version()?);
+    let entry = encode_entry(&Command::Commit(commit));
     let outcome = shard.propose_encoded(entry, Bytes::new()).await?;
     ensure!(matches!(outcome, Outcome::Write(WriteOutcome::Applied { .. })), "{outcome:?}");
     Ok(())

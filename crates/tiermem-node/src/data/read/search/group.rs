@@ -37,8 +37,8 @@ const SPAN_BYTES: u64 = 256;
 /// The memory of the payload row of a document, and of its row in a page.
 const DOCUMENT_BYTES: u64 = 512;
 
-/// The page writer skips a group before an upgrade is finalized, and documents in the archive. The
-/// searches of an unchanged group therefore schedule it again, once in this period.
+/// The page writer skips documents in the archive. The searches of an unchanged group therefore
+/// schedule it again, once in this period.
 const SCHEDULE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What the searches of a group share during one term.
