@@ -23,7 +23,7 @@ from tiermem.openai_agents import TiermemSession
 NAMESPACES = ("claude-agent-sdk", "encrypted", "langgraph", "langgraph-store", "openai-agents")
 
 
-@pytest.fixture(scope="module", autouse=True, params=[f"adapters-{n}" for n in range(1, 5)])
+@pytest.fixture(scope="module", autouse=True, params=[f"adapters-{n}" for n in range(1, 6)])
 def import_fixture(
     request: Any, cluster: Cluster, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[None]:
@@ -147,7 +147,7 @@ def test_copies_and_encrypted_session_of_format_3(client: Client, request: Any) 
 
 
 def test_claude_transcripts_open_and_continue(cluster: Cluster, request: Any) -> None:
-    if request.node.callspec.params["import_fixture"] != "adapters-4":
+    if request.node.callspec.params["import_fixture"] < "adapters-4":
         pytest.skip("the fixtures before format 4 lack this data")
     entries, new_entry = adapter_data.TRANSCRIPT_ENTRIES, {"type": "user", "uuid": "new"}
 

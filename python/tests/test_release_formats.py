@@ -17,7 +17,7 @@ from release_data import (
 import tiermem
 
 
-@pytest.fixture(params=["release-4", "release-5", "release-6"])
+@pytest.fixture(params=["release-4", "release-5", "release-6", "release-7"])
 def expected(request, tmp_path):
     """Extract the fixture to `tmp_path`, and return what its release has read."""
     path = FIXTURE_DIRECTORY / f"{request.param}.tar.gz"
@@ -30,6 +30,11 @@ def start_on_free_ports(directory):
     ports = {"base_port": base_port, "node_ports": list_ports(base_port)}
     path.write_text(json.dumps(json.loads(path.read_text()) | ports))
     return start_launcher(directory, base_port)
+
+
+def get_active_version(endpoints):
+    output = run_command("upgrade", "status", "--json", "--endpoints", endpoints)
+    return json.loads(output)["active_version"]
 
 
 def check_documents(endpoints, expected):
@@ -47,6 +52,7 @@ def test_directories_open_before_and_after_finalization(expected, tmp_path):
             check_documents(endpoints, expected)
             run_command("archive", "take-ownership", "--endpoints", endpoints)
             run_command(*command, "--endpoints", endpoints)
+            assert get_active_version(endpoints) == 8
 
 
 def test_backup_is_restored(expected, tmp_path, request):
@@ -62,8 +68,11 @@ def test_backup_is_restored(expected, tmp_path, request):
                 assert "--archive-service-count" in refusal.value.stderr
             command += ["--archive-service-count", "1"]
         run_command(*command)
-        assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["backup"]
-        check_documents(endpoints, expected)
+        for version in (7, 8):
+            assert get_active_version(endpoints) == version
+            assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["backup"]
+            check_documents(endpoints, expected)
+            run_command("upgrade", "finalize", "--endpoints", endpoints)
 
 
 def test_export_is_imported(expected, tmp_path):
