@@ -133,10 +133,10 @@ fn run_queries(index: &dyn IndexRead) -> bool {
 fn fuzz_shard_commands() {
     let (shard, mut commands) = create_shard_and_commands();
     commands.retain(|command| !matches!(command, Command::Commit(_)));
-    // Only the recorded entries have positional commits.
+    // Only the recorded entries have positional commits. No byte may follow the first 50, of format 3.
     let recorded =
         crate::entries::decode_recorded_log().into_iter().map(|(entry, ..)| entry.to_vec());
-    let commits = recorded.filter(|entry| entry[0] == 0).step_by(40);
+    let commits = recorded.skip(50).filter(|entry| entry[0] == 0).step_by(40);
     let collection = encode_entry(&Command::CollectGarbage { request_floor_us: 0 });
     let entries = commands.iter().map(encode_entry).chain(commits);
     let seeds = Vec::from_iter(entries.map(|entry| [&[2], &entry[..], &collection].concat()));

@@ -96,7 +96,15 @@ async fn log_and_its_conversion_survive_a_failure_of_each_operation() {
     let _lock = PROCESS_LOCK.lock().await;
     let template = create_directory();
     create_format_5_log(template.path());
-    check_each_fault(template.path(), 1, &FAULTS).await;
+    run_with_faults(template.path(), &FAULTS, async |path, fault| {
+        let result = open_log(path).await.map(drop);
+        let failure = stop_injection();
+        check_result(&result, fault, &failure);
+        let (log, _) = open_log(path).await.unwrap_or_else(|error| panic!("{failure:?}: {error}"));
+        assert_eq!(log.load().unwrap()[&SHARD].entries.len(), 1, "{failure:?}");
+        failure
+    })
+    .await;
     run_operations(&open_log(template.path()).await.unwrap().0, &mut 0).await.unwrap();
     assert!(!template.path().join("LOCK").exists(), "the files of format 5 are deleted");
     // Only the engine starts threads.

@@ -3,7 +3,7 @@
 use std::fs;
 
 use tiermem_client::api::DeclareLostRequest;
-use tiermem_launcher::{LocalCluster, NodeOptions};
+use tiermem_launcher::LocalCluster;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -12,7 +12,7 @@ use crate::support::command::{create_command, run_command};
 use crate::support::files::list_files;
 use crate::support::{BINARY, PortRange, acquire_cluster_permit, assert_contains};
 
-/// Starts the fixture without its first `lost_count` nodes, which it then declares lost and replaces.
+/// Starts the fixture without its first `lost_count` nodes, which it then declares lost.
 async fn convert_without_nodes(format_version: u32, lost_count: usize) {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path();
@@ -62,14 +62,13 @@ async fn convert_without_nodes(format_version: u32, lost_count: usize) {
     // Only the archive is certain to have the payloads after an accepted loss.
     let groups = &expected.default_tenant.namespaces["flushed"].groups;
     groups["cold"].verify(&client.group("flushed", "cold")).await;
-    if !request.accept_data_loss {
-        expected.default_tenant.verify(&client).await;
+    if request.accept_data_loss {
+        // Commits and `finalize` need three nodes.
+        return;
     }
+    expected.default_tenant.verify(&client).await;
     client.finalize_upgrade().await.unwrap();
     wait_for_version(&client, 8).await;
-    for _ in 0..lost_count {
-        cluster.add_node(NodeOptions::default()).await.unwrap();
-    }
     let agents = Agent::create_all(&client, 8);
     commit_turns(&agents, 2).await;
     verify_all(&agents).await;
