@@ -75,7 +75,7 @@ pub async fn overwrite_inline_payload(scenario: &Scenario) -> Result<()> {
     scenario.cluster.audit_replicas()
 }
 
-pub async fn archive_inline_object(scenario: &Scenario) -> Result<()> {
+async fn archive_inline_object(scenario: &Scenario) -> Result<()> {
     put_inline_object(scenario, "value", "inline bytes").await?;
     let (namespace, group, tier) = ("inline".into(), "group".into(), Tier::Archive.into());
     scenario.client.move_group(api::MoveRequest { namespace, group, tier }).await?;

@@ -139,8 +139,8 @@ fn script_catches_leaked_inline_row() -> Result<()> {
 
 #[test]
 fn script_catches_migrated_inline_payload() -> Result<()> {
-    let run = || run_inline_script(inline_commits::archive_inline_object);
-    check_run(Bug::MigratedInlinePayload, "unlocated_bytes", run)
+    let run = || run_inline_script(inline_commits::archive_inline_payloads);
+    check_run(Bug::MigratedInlinePayload, "live_bytes of Pack", run)
 }
 
 #[test]
