@@ -51,6 +51,8 @@ pub struct WaveSummary {
     fresh_ratios: Option<[f64; 2]>,
     /// The mean of the quiet period, and the value at the time of `cost_ratio`.
     garbage_bytes: [f64; 2],
+    /// It is near 0 while compaction keeps up with the turns.
+    quiet_garbage_bytes_per_second: f64,
     quiet_shares: TimeShares,
     /// Until 90% of the nodes were done.
     wave_shares: TimeShares,
@@ -110,6 +112,9 @@ impl WaveSummary {
             let excess_rate = freeing_rates.get(name)? - quiet_rates.get(name).unwrap_or(&0.0);
             (freed_bytes > 0.0).then(|| excess_rate * (freeing_end_s - start_s) / freed_bytes)
         };
+        let quiet_start_s = schedule.quiet_period_s.start;
+        let quiet_garbage_growth =
+            cluster.get_garbage_bytes(start_s) - cluster.get_garbage_bytes(quiet_start_s);
         let fresh_ratios =
             [start_s, period_s.end].map(|time_s| progress.compute_fresh_ratio(time_s));
         Self {
@@ -142,6 +147,7 @@ impl WaveSummary {
             cost_ratio: progress.compute_cost_ratio(cost_time_s, prices),
             fresh_ratios: fresh_ratios[0].zip(fresh_ratios[1]).map(Into::into),
             garbage_bytes: [cluster.quiet_garbage_bytes, cluster.get_garbage_bytes(cost_time_s)],
+            quiet_garbage_bytes_per_second: quiet_garbage_growth / (start_s - quiet_start_s),
             quiet_shares: TimeShares::new(series.0.values(), schedule.quiet_period_s.clone()),
             wave_shares,
             period_s,
@@ -222,6 +228,8 @@ impl fmt::Display for WaveSummary {
                 self.cost_ratio
             ),
         )?;
+        let growth_mb = self.quiet_garbage_bytes_per_second / 1e6;
+        write_row("quiet growth of garbage", format!("{growth_mb:.0} MB/s"))?;
         writeln!(formatter, "the last nodes")?;
         let mut stragglers = self.nodes.iter().filter(|node| node.cause.is_some());
         stragglers.try_for_each(|node| writeln!(formatter, "  {node}"))?;

@@ -86,6 +86,7 @@ fn growth_and_writes_of_the_turns_do_not_count_toward_the_wave() {
         ("/uploaded_bytes_per_kept_byte", 2.0),
         ("/wave_shares/background_wait_shares/marker", 0.5),
         ("/early_share", 0.0),
+        ("/quiet_garbage_bytes_per_second", 0.0),
     ];
     for (key, expected) in expected {
         let actual = summary.pointer(key).and_then(Value::as_f64);
