@@ -65,6 +65,28 @@ The first run had TLS and three zones, on cores that compilers had saturated, so
 Both generators reported, all 12 nodes were sampled, and the report found the outage and named a stopped node as the last one. The wave started on time after an import of 66 s, and migrated completely, but it freed no space.
 A test in `crates/tiermem/tests/benchmarks.rs` pauses all nodes during an import.
 
+The second run had the same faults, 14 idle cores, a tmpfs, and a development build with the limiter and the service IDs, but with the old markers. No call failed, and no answer was wrong.
+
+```sh
+tiermem-bench scale --slice $I/2 --groups 2400 --rate 300 --duration 120s --window 2s --upload-delay 10s --wave-size 3GB --wave-percent 40 --probes 200 ...
+```
+
+| Figure | Measured |
+|---|---|
+| `archive-rate`, of four services that were capped at 150 MB/s each | 599 MB/s of PUTs, and 594 of GETs |
+| Import | 8.2 GB at 59 MB/s a node, without a timeout |
+| Duration; limit | 16 s; 5.0 s, by the archive |
+| Half; 90%; the last node had migrated | 9; 9; 9 s |
+| The same for the freed space | 10; 11; 16 s |
+| Some migration of a node waited for | GETs 66% of the time, their limiter 45%, memory and bytes of read-backs 37%, the scheduler 29%, NVMe 22% |
+| Downloaded bytes for each freed one | 1.55 |
+| Recall p99: quiet; wave; the TCP exchange then | 3.4; 8.7; 0.8 and 3.5 ms |
+| Outage: recall p99; recalls over 50 ms | 160 ms; 4.4% |
+
+- With 8 requests on each of two machines, on the saturated cores, `archive-rate` had found only 70 to 84% of the configured rate.
+- In the outage, 92% of the time of reads was spent on the archive. The short upload delay leaves idle groups of the turns with one copy, so the manual's full-size run hangs its zone after the upload wave.
+- The garbage was 2.35 GB before this wave, and 1.59 GB later. That is probably the unwritten part of reused segment files, which counts as allocated. It flatters the freed space of so small a wave by up to a quarter.
+
 ## Limits of the method
 
 - The garbage of the turns rises and falls with compaction, by about 100 MB a node in the runs above. That is a quarter of a node's part in a wave of 1.8 GB, and a sixteenth in the default one.

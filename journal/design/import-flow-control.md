@@ -46,7 +46,7 @@ That is within the noise, so **the gain of this part is not shown.** A unit test
 | | With the window and the rejected change | 26 | 6; 12 |
 
 The node drops its pauses when its queue is long, which the window prevents. So the turns lose their worst seconds, and the import loses rate. **Beside live turns it misses 50 MB/s a node, and the recall p99
-still rises two to three times.** Whether it reaches 50 MB/s on idle separate machines is not measured.
+still rises two to three times.** Without live turns, [twelve local nodes](cooling-wave-benchmark.md#twelve-nodes-four-services-and-two-generators) imported single files at 59 MB/s each. Separate machines are not measured.
 
 ## Rejected: small imports as bulk work
 
