@@ -9,9 +9,9 @@ sweeps (TIME-24). The OpenAI sessions need to keep removed items for a day witho
 
 A commit marks the TTL of an object as unstamped, and `StampTtls` starts it, as [for a group](ttl-stamps.md). Both kinds of marks share one table and one
 cursor, so the task that stamps them did not change. A stamp moves the entry to `ObjectExpiryTimes`. `ExpireObjects { time }` deletes the first due
-entries of that index, up to 512 rows, and gives each changed group one new version.
+entries of that index, up to 128 rows, and gives each changed group one new version.
 
-Only the chosen options were built; the others were rejected by reasoning.
+Apart from the size of an entry, only the chosen options were built; the others were rejected by reasoning.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -42,6 +42,8 @@ refuses unknown fields. A generated gRPC client must check `Routing.cluster_vers
 The first entry of the index is found by a scan from the cursor. If short TTLs alternate with many refreshed long ones, each expiry steps over the tombstones of
 the long ones until a compaction removes them. The index of groups has the same cost. A bound on tombstones cannot be part of an apply, because replicas differ in them.
 
+The quota does not count the index entry of a TTL, which repeats the path of its object.
+
 ## Cost on 300 nodes
 
 Nothing goes to the control group. An expiry counts as a deletion for erasure and outdates the backup of its shard, so it causes the archive requests of a deletion.
@@ -50,8 +52,44 @@ Nothing goes to the control group. An expiry counts as a deletion for erasure an
 |---|---|---|
 | No TTL, or only waiting ones | None. The leader reads the shard row at most five times a second, and an idle one sleeps until the first expiry time. | None |
 | Commits with TTLs | One stamp for each 512 objects, and at least one for each 200 ms | One round of clock samples for each run |
-| Due objects | One for each 256 objects or 64 groups, with a pause as long as the entry took. Objects that become due within 200 ms share an entry. | At most one round of clock samples a second |
+| Due objects | One for each 64 objects or 16 groups, with a pause as long as the entry took. Objects that become due within 200 ms share an entry. | At most one round of clock samples a second |
 | No quorum, or disputed clocks | The task fails and backs off up to 8 s. Applied entries stay applied. | One round for each retry |
 
 ## Measurements
 
+`python/benchmarks/object_ttls.py`, and the same loop in TypeScript: five local nodes of a development build (opt-level 1) with their files in memory,
+on a busy machine, one run each. Calls with and without a TTL alternate. The figures are medians in ms.
+
+| Call | Calls | Without a TTL | With a TTL |
+|---|---|---|---|
+| Python, put of 1 KiB | 1,000 | 0.61 | 0.63 |
+| Python, read of 1 KiB | 1,000 | 0.25 | 0.25 |
+| Python, put of 8 MiB | 15 | 15.7 | 16.2 |
+| Python, `ttls` of an object of 8 MiB | 15 | 0.54 | 0.60 |
+| Python, put of 10,000 objects | 10 | 166 | 197 |
+| Python, read of 10,000 objects | 10 | 52 | 64 |
+| TypeScript, put of 1 KiB | 1,000 | 0.69 | 0.70 |
+| TypeScript, put of 10,000 objects | 10 | 200 | 245 |
+| HTTP, put of 1 KiB | 1,000 | 1.10 | 1.11 |
+| Command line, put of 1 KiB | 50 | 9.0 | 8.9 |
+
+100,000 objects of 200 bytes become due within a second, while one client runs turns (a read and a commit) in their namespace:
+
+| Rows of an entry | Groups | Until the last has expired | Turn p50 / p99 before | During |
+|---|---|---|---|---|
+| 512 (52196ca4) | 1 | 3.2 s | 1.5 / 2.7 ms | 1.8 / 10.9 ms |
+| **128** | 1 | 6.4 s | 1.3 / 2.5 ms | 2.2 / 6.4 ms |
+| **128** | 10,000 | 8.1 s | 2.1 / 17.7 ms | 3.0 / 15.1 ms |
+
+The smaller entry halves the rate and cuts the p99 of turns by 40%. A TTL is a minimum, so the turns decide. In the last row, the p99 was already high before the expiry;
+its cause was not examined. No release build was measured, and no peer.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| The random model test of the shard, with TTLs of values and traces, late stamps and late expiries | 48 cases passed |
+| Random seeds 0 to 59, of which up to two thirds have TTLs in their history | Passed, with entries of 512 rows |
+| Three rounds of the chaos run, two of them with TTLs; an upgrade from acfe92bb with TTLs after `finalize` | Passed once each, with entries of 512 rows |
+| The scenarios of `clocks/object_ttls.rs` | Passed with four seed offsets |
+| Python, HTTP and the command line against nodes of acfe92bb | Each refused the TTL, and wrote nothing |

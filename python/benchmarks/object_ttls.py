@@ -19,7 +19,7 @@ from tiermem import Put
 
 TTL = timedelta(days=14)
 EXPIRY_OBJECT_COUNT = 100_000
-EXPIRY_DELAY_SECONDS = 20
+EXPIRY_DELAY_SECONDS = 25
 
 
 def format_latencies(seconds: list[float]) -> str:
@@ -80,6 +80,12 @@ def measure_mass_expiry(client: tiermem.Client, group_count: int) -> None:
             put = Put(os.urandom(200), ttl=due_time - time.monotonic())
             group.commit({str(n): put for n in range(start, min(start + 5000, object_count))})
 
+    def read_expiry_span(group: tiermem.Group) -> tuple[float, float]:
+        names = [str(n) for n in [*range(0, object_count, 5000), object_count - 1]]
+        objects = group.read(names).objects.values()
+        times = [stored.expiry_time.timestamp() for stored in objects if stored.expiry_time]
+        return min(times), max(times)
+
     def run_turns(is_done: Callable[[], bool]) -> list[float]:
         group, seconds = client.group(namespace, "turns"), []
         while not is_done():
@@ -91,17 +97,21 @@ def measure_mass_expiry(client: tiermem.Client, group_count: int) -> None:
 
     with ThreadPoolExecutor(16) as executor:
         list(executor.map(fill_group, groups))
-    # A TTL starts up to a tick after its commit, so this one ends after all others.
-    last_group = client.group(namespace, "last")
-    last_group.commit({"last": Put(b"", ttl=due_time + 0.5 - time.monotonic())})
-    time.sleep(max(0, due_time - time.monotonic() - 4))
-    before = run_turns(lambda: time.monotonic() > due_time - 0.1)
+        time.sleep(3)
+        spans = list(executor.map(read_expiry_span, groups))
+    first_time = min(start for start, _ in spans)
+    last_time = max(end for _, end in spans)
+    time.sleep(max(0, first_time - time.time() - 4))
+    before = run_turns(lambda: time.time() > first_time - 0.2)
     assert groups[0].stat().object_count == object_count, "an object has expired early"
-
-    during = run_turns(lambda: last_group.stat().object_count == 0)
-    duration = time.monotonic() - due_time
-    assert all(group.stat().object_count == 0 for group in groups), "an object has not expired"
-    print(f"{EXPIRY_OBJECT_COUNT} objects in {group_count} groups: {duration:.1f} s")
+    during, end_time = [], first_time
+    for index in sorted(range(group_count), key=lambda n: (spans[n][1], n), reverse=True):
+        if seconds := run_turns(lambda group=groups[index]: group.stat().object_count == 0):
+            during, end_time = during + seconds, time.time()
+    print(
+        f"{EXPIRY_OBJECT_COUNT} objects in {group_count} groups were due within "
+        f"{last_time - first_time:.1f} s, and had expired after {end_time - first_time:.1f} s."
+    )
     print(f"  turns before {format_latencies(before)}\n  turns during {format_latencies(during)}")
 
 

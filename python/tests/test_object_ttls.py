@@ -5,6 +5,7 @@ import json
 import math
 import os
 import subprocess
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -129,3 +130,38 @@ def test_export_keeps_ttls_which_start_after_the_import(run_cli, client, group, 
         return [stored.expiry_time for stored in copy.read(["0000", "log"]).objects.values()]
 
     wait_until(lambda: read_expiry_times() == read_expiry_times())
+
+
+def test_erase_removes_the_name_and_the_bytes_of_an_expired_object(cluster, client, group):
+    name, data = os.urandom(16).hex(), os.urandom(64)
+
+    def find_files():
+        matches = []
+        for path in cluster.directory.rglob("*"):
+            with suppress(FileNotFoundError, IsADirectoryError):
+                content = path.read_bytes()
+                if name.encode() in content or data in content:
+                    matches.append(path)
+        return matches
+
+    group.commit({name: Put(data, ttl=DAY), "kept": Put(b"1", ttl=DAY)})
+    group.move("archive")
+    assert find_files()
+    group.commit(ttls={name: 0.001})
+    wait_until(lambda: list(list_ttls(group)) == ["kept"])
+    client.erase(timeout=240)
+    assert find_files() == []
+
+
+def test_tenant_above_its_quota_can_set_ttls_and_gets_the_space_back(secure):
+    group = secure.connect(secure.create_tenant("ttl", "--max-bytes=100000")).group("n", "g")
+    group.commit(appends={"log": [bytes(90_000)]})
+    secure.run_command("tenant", "set", "ttl", "--max-bytes=50000")
+
+    def can_commit():
+        with suppress(tiermem.QuotaExceededError):
+            return group.commit({"state": bytes(10_000)})
+
+    wait_until(lambda: not can_commit())
+    group.commit(ttls={"log": 0.001})
+    wait_until(can_commit)

@@ -18,8 +18,9 @@ use crate::rows::{IndexEntries, ObjectRow};
 use crate::writer::Writer;
 use crate::{GroupRecord, Operation, ShardExtension};
 
-/// The object and payload rows that one `ExpireObjects` removes: about a millisecond of apply time.
-const EXPIRY_ROW_BUDGET: usize = 512;
+/// The object and payload rows that one `ExpireObjects` removes. A backlog takes thousands of entries, and
+/// turns wait for each; see `journal/design/object-ttls.md`.
+const EXPIRY_ROW_BUDGET: usize = 128;
 /// The rows that a deletion writes once for each group: that of the group, and those for erasure and
 /// the deletion filter.
 const GROUP_ROW_COUNT: usize = 6;

@@ -82,6 +82,27 @@ fn commits_resume_after_a_fifth_of_a_full_tier_is_deleted() -> Result<()> {
 }
 
 #[test]
+fn full_tier_accepts_ttls_and_gets_the_space_of_expired_objects() -> Result<()> {
+    let mut options = create_options();
+    options.config.nvme.capacity = ByteSize::mib(16);
+    run_script_with_options(options, async |scenario| {
+        let object_count = fill_tier(scenario).await;
+        for group in 0..GROUP_COUNT {
+            let change = api::TtlChange { ttl_us: Some(5_000_000) };
+            let indexes = (group..object_count).step_by(GROUP_COUNT);
+            let ttls = indexes.map(|index| (index.to_string(), change)).collect();
+            let puts = vec![api::Put { name: "marker".into(), ..Default::default() }];
+            let request = api::CommitRequest { puts, ttls, ..build_indexed_put(group) };
+            scenario.client.commit(request).await?;
+        }
+        let is_accepted =
+            async || scenario.client.commit(build_put("new", "value", 2 << 20)).await.is_ok();
+        ensure!(!is_accepted().await, "the tier has space before the expiry");
+        wait_until("a commit succeeds", 60, is_accepted).await
+    })
+}
+
+#[test]
 fn full_tier_refuses_a_commit_of_only_names() -> Result<()> {
     let mut options = create_options();
     options.config.nvme.capacity = ByteSize::mib(16);

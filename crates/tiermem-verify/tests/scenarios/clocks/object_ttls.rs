@@ -235,7 +235,7 @@ fn backlog_takes_few_entries_and_a_waiting_ttl_takes_none() -> Result<()> {
         sleep_seconds(5).await;
         expect_names(client, "a", &["hint", "state"]).await?;
         let entry_count = get_index()? - first_index;
-        ensure!((20..60).contains(&entry_count), "entry_count={entry_count}");
+        ensure!((79..120).contains(&entry_count), "entry_count={entry_count}");
         let expiry = scenario.breakpoints.set(BEFORE_EXPIRY).wait_for_hit().await;
         ensure!(expiry.is_err(), "the leader has proposed an expiry while no object was due");
         Ok(())
