@@ -19,6 +19,9 @@ const MIN_PROMOTION_COUNT: usize = 4;
 const STALL_DURATION: Duration = Duration::from_secs(2);
 /// The connections of a stalled lane. Further ones would only add to the work at the end of the stall.
 const MAX_STALLED_COUNT: usize = 16;
+/// One slow read ends the hedges until a fast one, or for this long. With many nodes and services, a limiter
+/// sees too few reads to wait for a proof of congestion.
+const SLOW_READ_TTL: Duration = Duration::from_secs(30);
 /// The first interval between the duplicates that test a service without answers. It doubles.
 const INITIAL_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -147,7 +150,8 @@ pub(super) struct LimiterState<W> {
     write_baseline: Baseline,
     budget: RetryBudget,
     ticket_count: u64,
-    client_congestion_time: Option<Instant>,
+    /// The time and the signal of the latest read of a client or latency probe.
+    client_signal: Option<(Instant, DelaySignal)>,
 }
 
 impl<W> Default for LimiterState<W> {
@@ -158,13 +162,9 @@ impl<W> Default for LimiterState<W> {
             write_baseline: Baseline::default(),
             budget: RetryBudget::default(),
             ticket_count: 0,
-            client_congestion_time: None,
+            client_signal: None,
         }
     }
-}
-
-fn is_recent(time: Option<Instant>, now: Instant) -> bool {
-    time.is_some_and(|time| now - time < PROGRESS_TIMEOUT)
 }
 
 impl<W> LimiterState<W> {
@@ -299,14 +299,16 @@ impl<W> LimiterState<W> {
         let state = &mut self.lanes[attempt.lane as usize];
         let signal = state.detector.classify_delay(now, start_time, delay);
         let Some(window) = &mut state.window else {
-            let is_congested = matches!(signal, DelaySignal::Congested(_));
-            self.client_congestion_time = is_congested.then_some(now);
+            self.client_signal = Some((now, signal));
             let windows = self.lanes.iter_mut().filter_map(|state| state.window.as_mut());
             return windows.for_each(|window| window.record_delay(now, start_time, signal));
         };
         window.record_delay(now, start_time, signal);
+        let are_clients_delayed = self.client_signal.is_some_and(|(time, signal)| {
+            matches!(signal, DelaySignal::Congested(_)) && now - time < PROGRESS_TIMEOUT
+        });
         if let DelaySignal::Tolerable(delay) = signal
-            && !is_recent(self.client_congestion_time, now)
+            && !are_clients_delayed
         {
             window.increase_size(now, attempt.get_cost(), delay);
         }
@@ -330,7 +332,9 @@ impl<W> LimiterState<W> {
         let state = &self.lanes[Lane::ClientRead as usize];
         state.queue.is_empty()
             && state.get_stall_duration(now) < STALL_DURATION
-            && !is_recent(self.client_congestion_time, now)
+            && self.client_signal.is_none_or(|(time, signal)| {
+                matches!(signal, DelaySignal::Tolerable(_)) || now - time >= SLOW_READ_TTL
+            })
     }
 
     /// Whether the service has stopped answering the running writes, or refuses them.

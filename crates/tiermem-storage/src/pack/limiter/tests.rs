@@ -306,6 +306,18 @@ async fn classes_start_in_their_order_and_no_class_starves() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_read_ends_the_hedges_until_a_fast_one() {
+    let limiter = Limiter::default();
+    for (latency_ms, expected) in [(100, true), (900, false), (100, true)] {
+        let start_time = Instant::now();
+        sleep(Duration::from_millis(latency_ms)).await;
+        limiter.record_probe(start_time);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(limiter.accepts_hedge(), expected, "latency_ms={latency_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn failures_of_many_requests_share_one_budget() {
     let (client, attempt_count) =
         (&ArchiveClient::new(Arc::new(InMemory::new()), Default::default()), &Cell::new(0));
