@@ -108,6 +108,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Uploads to an overloaded archive](design/archive-overload.md)
 - [The service of a pack](design/archive-services.md)
 - [One limiter for archive requests](design/archive-limiter.md)
+- [Rebuilding warm copies beside the reads of clients](design/rebuild-by-pack.md)
 - [The cost of archive requests](design/archive-bill.md)
 - [An archive with one copy](design/archive-durability.md)
 - [The requests of an upload](design/upload-requests.md)

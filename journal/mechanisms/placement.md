@@ -141,7 +141,7 @@ The [limiter](archive.md#requests-of-a-node) of each archive service slows down 
 
 Copies are replaced if their file is damaged, or if their node is down for
 `cluster.failure_timeout`, lost, draining or no longer a member. Each shard first copies its fresh payloads from
-the other holders. Its leader then reads the lost warm copies from the archive, pack by pack, and writes them to the members, from which they later move to the leader. A
+the other holders. All its members then rebuild the lost warm copies from the archive, in the order of their packs, and these later move to the leader. While a node is only unresponsive, the leader reads its copies itself, in large ranges and below the reads of clients. A
 payload in a damaged pack gets three local copies and is uploaded again. Damage in a pack is
 found by the [scrub](../../docs/reference/guarantees.md#scrub), by a read, or by the demotion of a warm payload in it.
 A fresh payload with a single readable copy gets a second one first, once its other holders have not answered for a sixth of that timeout.

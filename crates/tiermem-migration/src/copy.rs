@@ -88,6 +88,7 @@ struct Item {
     /// Its local copies leave the last space of their holders to commits.
     can_defer: bool,
     /// It replaces the warm copy of an unresponsive holder. The leader reads all of those in large ranges.
+    /// The new holders read those of a lost node themselves, so that its repair uses all their links.
     is_rebuild: bool,
 }
 
@@ -264,7 +265,8 @@ impl<'a> Copier<'a> {
             let is_rebuild = self.purpose == Purpose::Promotion
                 && !task.additions.upload
                 && !task.additions.holders.is_empty()
-                && topology.needs_rebuild(&task.payload);
+                && topology.needs_rebuild(&task.payload)
+                && !topology.has_lost_copy(&task.payload);
             Item { task, data: None, added: Vec::new(), can_defer, is_rebuild }
         };
         let mut items: Vec<Item> = tasks.into_iter().map(create_item).collect();
