@@ -29,8 +29,8 @@ mod state;
 pub use message::{Envelope, RecoveryState};
 pub use raft::eraftpb::Entry;
 pub use replica::{
-    AttachmentWrite, CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, MAX_WAIT_TICKS, Output,
-    Proposal, ReadId, Replica, ReplicaOptions, TICK_INTERVAL, has_attachment,
+    AttachmentWrite, CommittedCommand, EarlyCommand, IDLE_TICK_DIVISOR, LogUpdate, MAX_WAIT_TICKS,
+    Output, Proposal, ReadId, Replica, ReplicaOptions, TICK_INTERVAL, has_attachment,
 };
 pub use state::{AppliedState, Tombstone};
 pub use tiermem_proto::VOTER_COUNT;

@@ -75,6 +75,11 @@ impl MemoryLog {
         offset.map_or(0, |offset| self.end_offset - offset)
     }
 
+    /// The retained entries after `index`, which is at most the last index.
+    pub fn iterate_entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range((index - self.truncated_index) as usize..)
+    }
+
     /// Appends `entries`, replacing any from the index of the first.
     pub fn append(&mut self, entries: &[Entry]) {
         let Some(first) = entries.first() else { return };

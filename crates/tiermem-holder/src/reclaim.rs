@@ -106,15 +106,16 @@ async fn take_needed_segments(
     needed
 }
 
-/// Scans only the shards that have applied an entry since `scans`.
+/// Scans only the shards that have applied an entry since `scans`. It ignores early commands, so that the
+/// state to which a restart returns refers to no deleted segment.
 fn collect_references(store: &PayloadStore, scans: &mut ReferenceScans) -> Result<References> {
     let (mut references, mut previous_scans) = (References::new(), std::mem::take(scans));
     for shard in store.replicas.list_data_shards() {
-        let position = shard.get_view().applied.get_position();
+        let position = shard.get_view().stored.get_position();
         let live_bytes = match previous_scans.remove(&shard.id) {
             Some((scan_position, live_bytes)) if scan_position == position => live_bytes,
             _ => {
-                let files = list_references(store, &shard.take_snapshot())?.into_iter();
+                let files = list_references(store, &shard.take_stored_snapshot())?.into_iter();
                 files.map(|(segment, file)| (segment, file.live_bytes)).collect()
             }
         };

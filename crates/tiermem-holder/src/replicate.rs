@@ -215,7 +215,9 @@ impl PayloadStore {
     ) -> Vec<NodeId> {
         self.member.rank_holders(&mut holders);
         let overfilled_holders = find_overfilled_holders(&self.measure_spaces(&holders));
-        // The leader keeps a copy for its reads.
+        // The leader keeps a copy for its reads, unless the write would wait for its disk.
+        let lagging_leader = shard.is_ahead_of_disk().then_some(self.member.id);
+        let is_lagging = |holder| lagging_leader == Some(holder);
         holders.sort_by_cached_key(|holder| {
             let health = self.member.get_peer_health(*holder);
             let is_full = health.available_bytes < bytes;
@@ -224,6 +226,7 @@ impl PayloadStore {
                 !health.is_responsive,
                 is_full,
                 self.is_draining(*holder),
+                is_lagging(*holder),
                 // Of several slow nodes, the one with the quickest appends may lack the bandwidth.
                 (is_remote && health.is_slow)
                     .then(|| self.member.slowness.estimate_copy_latency(*holder)),
@@ -231,7 +234,7 @@ impl PayloadStore {
                 is_remote,
             )
         });
-        let is_ready = |holder| self.is_holder_ready(holder, bytes);
+        let is_ready = |holder| self.is_holder_ready(holder, bytes) && !is_lagging(holder);
         self.get_holder_zones(shard).spread_candidates(existing, &mut holders, is_ready);
         holders
     }

@@ -61,6 +61,18 @@ pub enum Bug {
     RemovalBeforeLocations,
     /// A shard splits while payloads have no location.
     SplitBeforeLocations,
+    /// A leader applies an entry early that only two followers have stored.
+    LeaderCountedBeforeWrite,
+    /// A leader applies commands early that follow a `Rejoin` or a configuration that it has not stored.
+    EarlyApplyPastRejoin,
+    /// A leader applies commands early that follow a split that it has not stored.
+    EarlyApplyPastSplit,
+    /// The rows of early commands hide the later ones in the index.
+    StaleEarlyRows,
+    /// A backup does not learn of the keys that early commands have changed.
+    UnrecordedEarlyKeys,
+    /// The log is truncated through early commands, which the flushed index lacks.
+    TruncationThroughEarlyCommands,
     /// The proposals of a large batch get each other's outcomes.
     ReversedBatchReplies,
     /// The payloads of a value are recorded in another order than they were cut.
@@ -89,7 +101,7 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 33] = [
+    pub const ALL: [(Self, &str); 39] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
@@ -114,6 +126,12 @@ impl Bug {
         (Self::UninheritedAttachments, "uninherited-attachments"),
         (Self::RemovalBeforeLocations, "removal-before-locations"),
         (Self::SplitBeforeLocations, "split-before-locations"),
+        (Self::LeaderCountedBeforeWrite, "leader-counted-before-write"),
+        (Self::EarlyApplyPastRejoin, "early-apply-past-rejoin"),
+        (Self::EarlyApplyPastSplit, "early-apply-past-split"),
+        (Self::StaleEarlyRows, "stale-early-rows"),
+        (Self::UnrecordedEarlyKeys, "unrecorded-early-keys"),
+        (Self::TruncationThroughEarlyCommands, "truncation-through-early-commands"),
         (Self::ReversedBatchReplies, "reversed-batch-replies"),
         (Self::ReorderedUpload, "reordered-upload"),
         (Self::PartDependentDigest, "part-dependent-digest"),

@@ -12,9 +12,11 @@ use tiermem_shard::Outcome;
 use tiermem_storage::dram::DramTier;
 use tiermem_storage::segment::SegmentStore;
 use tiermem_transport::{RaftBatch, Route};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::commit_rate::CommitRate;
+use crate::hosted::MAX_EARLY_BYTES;
 use crate::inbox_budget::InboxBudget;
 use crate::input::{Inbox, Input, InputReceiver};
 use crate::shard::Shard;
@@ -62,6 +64,8 @@ pub struct ReplicaHost {
     /// The last row that the control replica has written, and its decoded map. The next version then
     /// shares its unchanged shards with the map of the node.
     pub(crate) control_map: Mutex<Option<(bytes::Bytes, tiermem_control::ClusterMap)>>,
+    /// One permit for each byte that further early commands may take.
+    pub early_bytes: Arc<Semaphore>,
     inbox_budget: InboxBudget,
     commit_rate: Mutex<CommitRate>,
     /// Set once the index files have a pin checkpoint of this boot.
@@ -84,6 +88,7 @@ impl ReplicaHost {
             unflushed_log_bytes: AtomicU64::new(0),
             is_discarding: AtomicBool::new(false),
             control_map: Mutex::default(),
+            early_bytes: Arc::new(Semaphore::new(MAX_EARLY_BYTES)),
             inbox_budget: InboxBudget::default(),
             commit_rate: Mutex::default(),
             first_pin_checkpoint: Default::default(),

@@ -1,6 +1,7 @@
 //! One replica within an event loop: its Raft state, its clock, and the view that it publishes.
 
 mod apply;
+mod early_apply;
 mod requests;
 
 use std::borrow::Cow;
@@ -23,6 +24,8 @@ use tokio::time::Instant;
 
 pub(crate) use self::apply::CommittedSplit;
 use self::apply::OffloadedBatch;
+use self::early_apply::EarlyState;
+pub(crate) use self::early_apply::MAX_EARLY_BYTES;
 use crate::attachments::tracker::AttachmentTracker;
 use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::latency_samples::LatencySamples;
@@ -38,7 +41,9 @@ pub(crate) struct HostedReplica {
     pub replica: Replica,
     pub shard: Arc<Shard>,
     observer: Arc<dyn ReplicaObserver>,
+    /// The state that the index has.
     pub row: ReplicaRow,
+    early: EarlyState,
     pub is_downloading: bool,
     pub download_count: usize,
     /// The resume commands that this leader has yet to propose.
@@ -97,6 +102,7 @@ impl HostedReplica {
             replica,
             shard,
             row,
+            early: EarlyState::default(),
             is_downloading: false,
             download_count: 0,
             resume_commands: Vec::new(),
@@ -300,6 +306,7 @@ impl HostedReplica {
     /// Switches to `row`, which the index already has.
     pub fn adopt_row(&mut self, host: &ReplicaHost, row: ReplicaRow) -> Result<()> {
         (self.row, self.offloaded_batch) = (row, None);
+        self.early.remove_stored_batches(self.row.applied.index);
         self.load_range(host)?;
         self.observe_term(host);
         self.publish(host);
@@ -311,8 +318,11 @@ impl HostedReplica {
         if view.applied.membership != self.row.applied.membership {
             self.observer.record_membership_change();
         }
-        let has_leader_applied = view.is_leading && view.applied.index != self.row.applied.index;
+        let has_leader_applied = view.is_leading && view.applied.index < self.row.applied.index;
         *view = create_view(&self.replica, &self.row, view.is_leading);
+        if !self.early.is_empty() {
+            view.set_early_view(self.early.create_view());
+        }
         let starts_leading = !view.is_leading
             && self.shard.id != ShardId::CONTROL
             && self.led_term == Some(self.row.applied.term);
@@ -345,6 +355,8 @@ fn create_view(replica: &Replica, row: &ReplicaRow, is_leading: bool) -> ShardVi
     ShardView {
         layers: row.layers.clone(),
         applied: row.applied.clone(),
+        stored: row.applied.clone(),
+        early_rows: None,
         leader: replica.leader(),
         term: replica.term(),
         recovery_state: replica.recovery_state(),

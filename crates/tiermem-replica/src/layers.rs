@@ -132,7 +132,7 @@ struct Row {
 type RowResult<Value> = Result<(Bytes, Value)>;
 
 /// Pairs the rows with equal keys.
-fn pair_rows<Value>(
+pub(crate) fn pair_rows<Value>(
     top: impl Iterator<Item = RowResult<Value>>,
     base: impl Iterator<Item = RowResult<Value>>,
     direction: Direction,

@@ -8,6 +8,7 @@ mod attachments;
 mod commit_rate;
 mod control;
 mod discard_permit;
+mod early_rows;
 mod event_loop;
 mod floor_batches;
 mod floors;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tiermem_consensus::LogUpdate;
 use tiermem_member::Warning;
 use tiermem_proto::ShardId;
-use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_storage::log::{LogPosition, LogWrite};
 use tiermem_storage::scheduler::LatencyClass;
 use tiermem_storage::{Result, StorageError};
@@ -280,7 +280,10 @@ pub(crate) async fn run_index_flusher(host: Arc<ReplicaHost>) -> Result<()> {
         }
         host.unflushed_log_bytes.store(0, Ordering::Relaxed);
         let applied_indexes: Vec<(ShardId, u64)> = (host.list_shards().iter())
-            .map(|shard| (shard.id, shard.get_view().applied.index))
+            .map(|shard| match is_planted(Bug::TruncationThroughEarlyCommands) {
+                true => (shard.id, shard.get_view().applied.index),
+                false => (shard.id, shard.get_view().stored.index),
+            })
             .collect();
         // A node without replicas needs the floors of its map after a restart too.
         let map_version = host.member.get_map().version;

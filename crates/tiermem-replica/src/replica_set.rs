@@ -292,6 +292,7 @@ impl ReplicaSet {
             return Ok(Some(SuspendedOutput { id, split, output }));
         }
         let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
+        output.completed_reads.extend(hosted.apply_early_commands(&self.host));
         hosted.answer_reads(&self.host, std::mem::take(&mut output.completed_reads));
         match hosted.get_hedge_time() {
             Some(time) => self.hedge_times.insert(id, time),

@@ -72,7 +72,7 @@ pub(crate) fn start(host: &Arc<ReplicaHost>) {
         let extension = HaltExtension { voters, outgoing_voters, is_running, is_active }.into();
         let attempts = shard.halt.lock().attempts.clone();
         Ok(HaltReport {
-            applied_index: shard.get_view().applied.index,
+            applied_index: shard.get_view().stored.index,
             failed_index,
             attempts,
             extension,
@@ -215,7 +215,7 @@ async fn run_repairs(host: Arc<ReplicaHost>) {
             let commands = list_commands_through_failure(&shard);
             if commands.last().is_some_and(|failed| failed.index == repair.index) {
                 let is_complete = map.extension.complete_row_repairs.contains(&repair);
-                let rows = shard.take_snapshot().rows;
+                let rows = shard.take_stored_snapshot().rows;
                 let result = repair_rows(&rows, &commands, repair.accept_data_loss, is_complete);
                 shard
                     .halt
@@ -241,7 +241,7 @@ fn apply_command(transaction: &mut Transaction<'_>, command: &CommittedCommand) 
 /// The unapplied commands of a halted data shard through the first that fails; none if none fails.
 fn list_commands_through_failure(shard: &Shard) -> Vec<CommittedCommand> {
     let mut commands = shard.halt.lock().commands.clone();
-    let rows = shard.take_snapshot().rows;
+    let rows = shard.take_stored_snapshot().rows;
     let mut transaction = Transaction::new(&rows);
     let position = commands.iter().position(|c| apply_command(&mut transaction, c).is_err());
     commands.truncate(position.map_or(0, |position| position + 1));

@@ -17,6 +17,7 @@ use tiermem_shard::{Command, Outcome, query};
 use tiermem_storage::index::{Changes, Index, Keyspace};
 use tokio::sync::oneshot;
 
+use crate::early_rows::EarlyRows;
 use crate::input::{Inbox, Input};
 use crate::key_log::KeyLog;
 use crate::layers::Layers;
@@ -27,8 +28,12 @@ use crate::load::LoadSampler;
 #[derive(Clone)]
 pub struct ShardView {
     pub(crate) layers: Layers,
-    /// The position and the members of the applied state.
+    /// The position and the members of the applied state, with the early commands of a leader.
     pub applied: AppliedState,
+    /// Those of the state in the index, whose entries the log has.
+    pub stored: AppliedState,
+    /// Present while `applied` is ahead of `stored`.
+    pub(crate) early_rows: Option<EarlyRows>,
     /// The leader that the replica knows in `term`.
     pub leader: Option<NodeId>,
     /// The current Raft term.
@@ -44,6 +49,22 @@ pub struct ShardView {
     /// The index of the oldest entry in the log.
     pub first_log_index: u64,
     pub(crate) is_leading: bool,
+}
+
+/// The effects of the early commands of a replica.
+pub(crate) struct EarlyView {
+    pub rows: EarlyRows,
+    /// The position after them.
+    pub applied: AppliedState,
+}
+
+impl ShardView {
+    pub(crate) fn set_early_view(&mut self, early: Option<EarlyView>) {
+        (self.early_rows, self.applied) = match early {
+            Some(EarlyView { rows, applied }) => (Some(rows), applied),
+            None => (None, self.stored.clone()),
+        };
+    }
 }
 
 /// Why a replica has halted, and what a repair needs to resume it.
@@ -139,9 +160,25 @@ impl Shard {
     /// The applied state. It includes every command whose outcome this node has returned.
     pub fn take_snapshot(&self) -> ShardSnapshot {
         let view = self.view.read();
-        let rows = view.layers.open(self.index.snapshot());
+        let mut rows = view.layers.open(self.index.snapshot());
+        if let Some(early_rows) = &view.early_rows {
+            rows = early_rows.open(rows);
+        }
         let current = || ShardSnapshot { rows, applied: view.applied.clone() };
         self.final_snapshot.get().cloned().unwrap_or_else(current)
+    }
+
+    /// The applied state without the early commands, which a restart of this node would forget.
+    pub fn take_stored_snapshot(&self) -> ShardSnapshot {
+        let view = self.view.read();
+        let rows = view.layers.open(self.index.snapshot());
+        let current = || ShardSnapshot { rows, applied: view.stored.clone() };
+        self.final_snapshot.get().cloned().unwrap_or_else(current)
+    }
+
+    /// Whether this replica has applied entries that a quorum has stored sooner than its own disk.
+    pub fn is_ahead_of_disk(&self) -> bool {
+        self.view.read().early_rows.is_some()
     }
 
     /// The cluster version of the applied state.

@@ -22,7 +22,7 @@ pub(super) struct CopyBudget {
     debt_bytes: i64,
     /// The commit index at the last tick.
     commit_index: u64,
-    /// For this many ticks, the leader has stored the entry after `commit_index`.
+    /// For this many ticks, a hedge could have committed the entry after `commit_index`.
     waiting_ticks: u64,
 }
 
@@ -36,9 +36,9 @@ impl CopyBudget {
         self.debt_bytes += attached_bytes as i64;
     }
 
-    pub fn record_tick(&mut self, commit_index: u64, persisted_index: u64) {
+    pub fn record_tick(&mut self, commit_index: u64, hedgeable_index: u64) {
         self.debt_bytes = (self.debt_bytes - SURPLUS_BYTES_PER_TICK).clamp(0, MAX_DEBT_BYTES);
-        let is_waiting = commit_index == self.commit_index && persisted_index > commit_index;
+        let is_waiting = commit_index == self.commit_index && hedgeable_index > commit_index;
         self.waiting_ticks = if is_waiting { self.waiting_ticks + 1 } else { 0 };
         self.commit_index = commit_index;
     }

@@ -5,6 +5,7 @@ mod attachments;
 mod backlogs;
 mod copy_budget;
 mod core_quorum;
+mod early_apply;
 mod floor;
 mod flow;
 mod idle;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 pub(crate) use attachments::remove_attachment;
 pub use attachments::{AttachmentWrite, Proposal, has_attachment};
+pub use early_apply::EarlyCommand;
 pub use idle::IDLE_TICK_DIVISOR;
 pub use output::{CommittedCommand, LogUpdate, Output};
 use protobuf::Message as _;
@@ -44,7 +46,7 @@ const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: std::ops::Range<usize> = 7..13;
 /// A leader keeps its role for this long after an election or a failed transfer.
 const TRANSFER_INTERVAL_TICKS: u64 = 40;
-/// A leader whose log write takes longer hands over its role, since it cannot apply entries.
+/// A leader whose log write takes longer hands over its role, since it can apply only some entries early.
 const MAX_UPDATE_TICKS: u64 = 40;
 const PROBE_INTERVAL_TICKS: u64 = 40;
 /// The retention of entries that all members have. A longer one would take memory and make the shared
@@ -82,6 +84,8 @@ pub struct Replica {
     random: SmallRng,
     raw: RawNode<MemoryLog>,
     applied: AppliedState,
+    /// See [`Replica::record_early_apply`].
+    early_index: u64,
     lost: Arc<LostNodes>,
     floor: CommitFloor,
     core: core_quorum::CoreState,
@@ -149,6 +153,7 @@ impl Replica {
             observed_role: (raw.raft.term, raw.raft.state),
             raw,
             applied,
+            early_index: 0,
             lost: Arc::default(),
             floor: CommitFloor::default(),
             core,

@@ -28,7 +28,7 @@ pub(super) struct PreferredQuorum {
     ranked_peers: Vec<NodeId>,
     /// The append that waits for each lazy voter, and the size of its entries.
     pub deferred_appends: BTreeMap<NodeId, (Message, usize)>,
-    /// The persisted index at an earlier tick, and the tick from which its entries are overdue.
+    /// The hedgeable index at an earlier tick, and the tick from which its entries are overdue.
     overdue_deadline: (u64, u64),
     pub copy_budget: CopyBudget,
 }
@@ -73,12 +73,20 @@ impl Replica {
             })
     }
 
-    /// Sends the deferred appends now. The driver calls it when a proposal is late. Further copies of an
-    /// attachment cannot help while this leader waits for its own write.
-    pub fn hedge_proposals(&mut self) {
+    /// The last entry that this leader has stored, or that lacks only its copy for a quorum. A later one
+    /// waits for several disks, and further copies would only lengthen their queues.
+    pub(super) fn compute_hedgeable_index(&self) -> u64 {
         let log = &self.raw.raft.raft_log;
-        let can_help =
-            log.persisted > log.committed && self.preferred_quorum.copy_budget.allows_hedge();
+        match log.persisted < log.last_index() && self.is_leader() {
+            true => log.persisted.max(self.compute_quorum(log.last_index(), |p| p.acknowledged)),
+            false => log.persisted,
+        }
+    }
+
+    /// Sends the deferred appends now. The driver calls it when a proposal is late.
+    pub fn hedge_proposals(&mut self) {
+        let can_help = self.compute_hedgeable_index() > self.raw.raft.raft_log.committed
+            && self.preferred_quorum.copy_budget.allows_hedge();
         self.send_append_prefixes(if can_help { u64::MAX } else { 0 });
     }
 
@@ -103,16 +111,17 @@ impl Replica {
     }
 
     /// Sends the deferred appends of one tick. An attachment is sent only if its entry is uncommitted a
-    /// whole tick after this leader has stored it, or as long after that as a write takes.
+    /// whole tick after it has become hedgeable, or as long after that as a write takes.
     pub(super) fn send_due_appends(&mut self) {
         let (index, due_tick) = self.preferred_quorum.overdue_deadline;
-        let is_due = self.tick_count >= due_tick;
+        let (is_due, hedgeable_index) =
+            (self.tick_count >= due_tick, self.compute_hedgeable_index());
         if is_due {
             let next_tick = self.tick_count + self.timeouts.write_ticks.min(MAX_OVERDUE_TICKS);
-            self.preferred_quorum.overdue_deadline = (self.raw.raft.raft_log.persisted, next_tick);
+            self.preferred_quorum.overdue_deadline = (hedgeable_index, next_tick);
         }
         let (budget, log) = (&mut self.preferred_quorum.copy_budget, &self.raw.raft.raft_log);
-        budget.record_tick(log.committed, log.persisted);
+        budget.record_tick(log.committed, hedgeable_index);
         let is_hedged = is_due && budget.allows_hedge();
         self.send_append_prefixes(if is_hedged { index } else { 0 });
     }
@@ -159,7 +168,9 @@ impl Replica {
             return;
         }
         let ready_voters = self.list_ready_voters();
-        let lazy_voters = ready_voters.get(PREFERRED_COUNT..).unwrap_or_default();
+        // A further voter takes the place of a leader whose disk lags.
+        let preferred_count = PREFERRED_COUNT + usize::from(self.is_behind_quorum());
+        let lazy_voters = ready_voters.get(preferred_count..).unwrap_or_default();
         self.send_deferred_appends(lazy_voters);
         for message in messages {
             let to = NodeId(message.to as u32);

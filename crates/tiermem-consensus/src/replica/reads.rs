@@ -4,7 +4,7 @@
 //! - A quorum has been in the term of this leader at some time after the read began. A voter shows
 //!   that by answering a heartbeat of a round that started after the read arrived. No message that
 //!   arrived before the read proves it, whatever the client claims about that message.
-//! - The leader has applied its commit index as of the arrival, and an entry of its own term.
+//! - The leader has applied its commit index as of the arrival, possibly early, and an entry of its own term.
 
 use std::collections::VecDeque;
 
@@ -128,7 +128,7 @@ impl Replica {
         let mut pending = std::mem::take(&mut self.reads.pending);
         pending.retain_mut(|read| {
             read.index = read.index.or_else(|| self.get_read_index());
-            let is_complete = read.index.is_some_and(|index| index <= self.applied.index)
+            let is_complete = read.index.is_some_and(|index| index <= self.get_readable_index())
                 && read.round <= self.reads.confirmed_round;
             self.output.completed_reads.extend(is_complete.then_some(read.id));
             !is_complete

@@ -278,7 +278,7 @@ impl AttachmentTracker {
         if !self.finish_search()? {
             return Ok(());
         }
-        let (rows, start) = (shard.take_snapshot().rows, self.first_slot);
+        let (rows, start) = (shard.take_stored_snapshot().rows, self.first_slot);
         let (extension, version) =
             (query::get_shard_extension(&rows)?, query::get_shard(&rows)?.counter);
         let may_have_attachments = extension.unlocated_bytes > 0

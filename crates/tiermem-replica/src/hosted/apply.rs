@@ -120,9 +120,10 @@ impl HostedReplica {
         let (observer, commands) = (self.observer.clone(), self.deferred_commands.clone());
         let compute_changes = move || {
             let mut transaction = Transaction::new(&rows);
-            let result =
-                catch_violation(|| apply_data_commands(&*observer, &mut transaction, &commands));
-            matches!(result, Ok((_, None))).then(|| transaction.into_changes())
+            let result = catch_violation(|| apply_data_commands(&mut transaction, &commands));
+            let Ok((outcomes, None)) = result else { return None };
+            observer.record_outcomes(&outcomes);
+            Some(transaction.into_changes())
         };
         self.next_apply_time = Instant::now() + TICK_INTERVAL;
         self.offloaded_batch = Some(OffloadedBatch {
@@ -134,10 +135,16 @@ impl HostedReplica {
     }
 
     /// Writes `changes` and the replica row in one batch.
-    fn write_changes(&self, host: &ReplicaHost, changes: &Changes) {
+    fn write_changes(&mut self, host: &ReplicaHost, changes: &Changes) {
         let row = self.row.to_row(self.shard.id);
         self.shard.write_with_key_log(changes, || {
+            // No reader may combine the new rows with an early row that they replace.
+            let view = (!self.early.is_empty()).then(|| self.shard.view.write());
             self.row.layers.write_changes(&*host.member.environment.index, changes, row);
+            if let Some(mut view) = view {
+                self.early.remove_stored_batches(self.row.applied.index);
+                view.early_rows = self.early.create_view().map(|early| early.rows);
+            }
         });
     }
 
@@ -161,6 +168,7 @@ impl HostedReplica {
             .inspect_err(|_| self.shard.halt.lock().commands = commands.clone())?;
             self.deferred_commands = commands.split_off(outcomes.len());
             for (command, outcome) in commands.iter().zip(outcomes) {
+                outcome.iter().for_each(|outcome| self.early.check_outcome(command.index, outcome));
                 if self.led_term == Some(command.term)
                     && let Some(reply) = self.proposals.take_reply(command.index)
                 {
@@ -190,7 +198,7 @@ impl HostedReplica {
     }
 }
 
-fn locate_command(command: &CommittedCommand) -> AppliedState {
+pub(super) fn locate_command(command: &CommittedCommand) -> AppliedState {
     let CommittedCommand { index, term, membership, .. } = command;
     AppliedState { index: *index, term: *term, membership: membership.clone() }
 }
@@ -210,14 +218,17 @@ fn apply_commands(
             commands.iter().map(|command| apply_control(host, transaction, &command.data));
         return Ok((outcomes.collect::<Result<_>>()?, None));
     }
-    apply_data_commands(observer, transaction, commands)
+    let (outcomes, split) = apply_data_commands(transaction, commands)?;
+    observer.record_outcomes(&outcomes);
+    let outcomes = outcomes.into_iter().chain(split.as_ref().map(|_| Outcome::Done));
+    Ok((outcomes.map(Ok).collect(), split))
 }
 
-fn apply_data_commands(
-    observer: &dyn ReplicaObserver,
+/// Applies the commands before the first split, and returns their outcomes and that split.
+pub(super) fn apply_data_commands(
     transaction: &mut Transaction<'_>,
     commands: &[CommittedCommand],
-) -> Result<AppliedCommands> {
+) -> Result<(Vec<Outcome>, Option<CommittedSplit>)> {
     let (commands, mut split) = (commands.iter(), None);
     let decoded = commands.map_while(|command| match tiermem_shard::decode_entry(&command.data) {
         Ok(Command::Split { child, key }) => {
@@ -228,9 +239,7 @@ fn apply_data_commands(
         Err(error) => Some(Err(error.into())),
     });
     let outcomes = tiermem_shard::apply_batch(transaction, decoded.fuse())?;
-    observer.record_outcomes(&outcomes);
-    let outcomes = outcomes.into_iter().chain(split.as_ref().map(|_| Outcome::Done));
-    Ok((outcomes.map(Ok).collect(), split))
+    Ok((outcomes, split))
 }
 
 fn apply_control(

@@ -28,6 +28,12 @@ fn leader_with_a_stalled_log_passes_its_role_to_a_voter_that_writes() -> Result<
         for machine in stalled {
             scenario.cluster.get_machine(machine).get_storage().set_full(true);
         }
+        let get_term = || scenario.get_replica_status(stalled[0], DATA_SHARD).map(|s| s.term);
+        let first_term = get_term();
+        scenario.write_turn(0).await?;
+        ensure!(get_term() == first_term, "the commit has waited for an election");
+        let has_moved = async || scenario.find_leader().is_ok_and(|leader| leader != stalled[0]);
+        wait_until("another machine leads", 5, has_moved).await?;
         scenario.write_turn(0).await?;
         let leader = scenario.find_leader()?;
         ensure!(!stalled.contains(&leader), "leader={leader}, stalled={stalled:?}");
