@@ -1,11 +1,14 @@
 //! Fetches payloads from their fastest durable copies, hedging slow ones.
 
+mod stalled_reads;
+
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tiermem_admission::{Stage, UsageKind, begin_stage, record_usage};
@@ -26,7 +29,7 @@ use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
 pub(crate) const SEGMENT_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A responsive holder almost always answers before the archive would, so a read from it is hedged
-/// to the archive only after this time; see `journal/design/recall.md`.
+/// to the archive only after this time, unless the holder is stalled; see `journal/design/recall.md`.
 const ARCHIVE_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 /// Reads extents of the segments of the recipient. The reply has a result for each segment.
@@ -92,9 +95,24 @@ type Reads = BTreeMap<FileId, (Vec<usize>, Vec<Extent>)>;
 struct Progress {
     /// The copies that have not been tried, the best one last.
     untried: Vec<Location>,
-    /// The holder of the latest request.
-    holder: Option<NodeId>,
+    /// The copy and the time of the latest request.
+    request: Option<(Location, Instant)>,
     result: Result<Bytes>,
+}
+
+impl Progress {
+    /// The holder of the latest request, while the payload is missing.
+    fn get_awaited_holder(&self) -> Option<NodeId> {
+        self.request.filter(|_| self.result.is_err())?.0.holder()
+    }
+}
+
+/// The end of one request of a fetch.
+enum Completion {
+    /// The result for each file, with the indexes of its payloads.
+    Read(Vec<(FileId, Vec<usize>, Result<Vec<Bytes>>)>),
+    /// A further copy of each of the payloads with these indexes, if there is one.
+    Search(Vec<usize>, Vec<Option<Location>>),
 }
 
 impl PayloadStore {
@@ -156,29 +174,38 @@ impl PayloadStore {
                 });
                 Progress {
                     untried,
-                    holder: None,
+                    request: None,
                     result: Err(StorageError::NotFound(String::new())),
                 }
             })
             .collect();
         let total_bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
+        let is_local = |progress: &Progress| {
+            progress.untried.last().and_then(Location::holder) == Some(self.member.id)
+        };
+        let transfer =
+            if progress.iter().all(is_local) { Transfer::LocalRead } else { Transfer::RemoteRead };
         let mut hedge_delay = match priority {
-            Priority::Foreground => self.hedging.get_delay(Transfer::Read, total_bytes),
+            Priority::Foreground => self.hedging.get_delay(transfer, total_bytes),
             _ => compute_hedge_delay(BACKGROUND_HEDGE_DELAY, total_bytes),
         };
-        let archive_hedge_time =
-            Instant::now() + compute_hedge_delay(ARCHIVE_HEDGE_DELAY, total_bytes);
+        let start_time = Instant::now();
+        let archive_hedge_time = start_time + compute_hedge_delay(ARCHIVE_HEDGE_DELAY, total_bytes);
         let mut requests = FuturesUnordered::new();
         let mut to_request: Vec<usize> = (0..payloads.len()).collect();
         let mut missing_count = payloads.len();
+        let is_foreground = priority == Priority::Foreground;
+        let (mut has_searched, mut archive_permit) = (false, None);
         while missing_count > 0 {
+            // A request to a stalled holder is late from its start.
+            let (now, mut timeout) = (Instant::now(), hedge_delay);
             let mut sources: BTreeMap<Source, Reads> = BTreeMap::new();
             for index in to_request.drain(..) {
-                let Progress { untried, holder, result: Err(_) } = &mut progress[index] else {
+                let Progress { untried, request, result: Err(_) } = &mut progress[index] else {
                     continue;
                 };
                 let Some(location @ Location { file, offset }) = untried.pop() else { continue };
-                *holder = location.holder();
+                *request = Some((location, now));
                 let source = match file {
                     FileId::Segment(segment) => Source::Holder(segment.node),
                     FileId::Pack(pack) => Source::Pack(pack),
@@ -190,14 +217,37 @@ impl PayloadStore {
                 extents.push(Extent { offset, size, checksum });
             }
             for (source, reads) in sources {
-                requests.push(self.read_source(source, reads, priority));
+                if is_foreground
+                    && matches!(source, Source::Holder(id) if self.stalls.is_stalled(id))
+                {
+                    timeout = Duration::ZERO;
+                }
+                let read = self.read_source(source, reads, priority).map(Completion::Read);
+                requests.push(read.left_future());
             }
-            let results = match tokio::time::timeout(hedge_delay, requests.next()).await {
-                Ok(Some(results)) => results,
+            let results = match tokio::time::timeout(timeout, requests.next()).await {
+                Ok(Some(Completion::Read(results))) => results,
+                Ok(Some(Completion::Search(indexes, locations))) => {
+                    for (&index, location) in indexes.iter().zip(locations) {
+                        progress[index].untried.extend(location);
+                    }
+                    to_request = indexes;
+                    continue;
+                }
                 Ok(None) => break,
                 Err(_) => {
-                    let is_stalled = Instant::now() >= archive_hedge_time;
-                    to_request = self.select_hedged_reads(&progress, is_stalled);
+                    if is_foreground {
+                        self.detect_stalls(payloads, &progress, hedge_delay);
+                        to_request =
+                            self.select_stalled_reads(&progress, total_bytes, &mut archive_permit);
+                        let search = self.search_past_stalls(payloads, &progress);
+                        let search = search.filter(|_| !std::mem::replace(&mut has_searched, true));
+                        requests.extend(search.map(FutureExt::right_future));
+                    }
+                    if to_request.is_empty() && !timeout.is_zero() {
+                        let is_overdue = Instant::now() >= archive_hedge_time;
+                        to_request = self.select_hedged_reads(&progress, is_overdue);
+                    }
                     hedge_delay = match to_request.is_empty() {
                         true => hedge_delay.max(HEDGE_RETRY_INTERVAL),
                         false => hedge_delay * 2,
@@ -227,19 +277,26 @@ impl PayloadStore {
                 }
             }
         }
+        let is_from_holder = |Progress { request, result, .. }: &Progress| {
+            result.is_ok() && request.is_some_and(|(location, _)| location.pack().is_none())
+        };
+        if is_foreground && !progress.is_empty() && progress.iter().all(is_from_holder) {
+            self.hedging.record_latency(transfer, total_bytes, start_time.elapsed());
+        }
         progress.into_iter().map(|progress| progress.result).collect()
     }
 
     /// Returns the indexes of the late payloads whose next copy is requested now. Only a hedge past a
-    /// fast holder needs the budget, unless the read `is_stalled`. It never goes to the archive.
-    fn select_hedged_reads(&self, progress: &[Progress], is_stalled: bool) -> Vec<usize> {
+    /// fast holder needs the budget, unless the read `is_overdue`. It never goes to the archive.
+    fn select_hedged_reads(&self, progress: &[Progress], is_overdue: bool) -> Vec<usize> {
         let has_budget = LazyCell::new(|| self.hedging.try_spend_hedge());
         let is_hedged = |index: &usize| {
-            let Progress { untried, holder, result } = &progress[*index];
+            let Progress { untried, result, .. } = &progress[*index];
+            let holder = progress[*index].get_awaited_holder();
             let Some(next) = untried.last().filter(|_| result.is_err()) else { return false };
             let is_fast =
                 holder.is_some_and(|holder| self.member.get_peer_health(holder).is_fast());
-            is_stalled || !is_fast || (next.pack().is_none() && *has_budget)
+            is_overdue || !is_fast || (next.pack().is_none() && *has_budget)
         };
         (0..progress.len()).filter(is_hedged).collect()
     }
@@ -275,16 +332,18 @@ impl PayloadStore {
     /// Lower is faster. A slow holder often still answers before the archive, but background reads
     /// leave its bandwidth to those of clients.
     fn rank_location(&self, location: &Location, priority: Priority) -> u8 {
-        let Some(holder) = location.holder() else { return 3 };
+        let Some(holder) = location.holder() else { return 4 };
+        let is_stalled = priority == Priority::Foreground && self.stalls.is_stalled(holder);
         if holder == self.member.id {
-            return 0;
+            return if is_stalled { 3 } else { 0 };
         }
         let health = self.member.get_peer_health(holder);
         match priority {
+            _ if is_stalled && health.is_responsive => 3,
             _ if health.is_fast() => 1,
             _ if priority.replaces_copies() && !health.is_slow && self.is_successor_of(holder) => 1,
             Priority::Foreground if health.is_responsive => 2,
-            _ => 4,
+            _ => 5,
         }
     }
 
@@ -344,6 +403,9 @@ impl PayloadStore {
                     return vec![Err(StorageError::Unavailable(error.message)); reads.len()];
                 }
             };
+        if priority == Priority::Foreground {
+            self.stalls.record_reply(holder);
+        }
         // The holder has verified its disk; this check covers the network.
         for (result, (_, extents)) in results.iter_mut().zip(reads.values()) {
             let is_intact = |values: &Vec<Bytes>| {

@@ -20,6 +20,7 @@ mod scrub;
 mod scrub_deadlines;
 mod scrub_schedule;
 mod space_wait;
+mod stalls;
 mod store;
 mod timeouts;
 mod unlocated;

@@ -22,6 +22,7 @@ use crate::hedging::Hedging;
 use crate::pins::PackPins;
 use crate::scrub::ScrubState;
 use crate::space_wait::SpaceWaiters;
+use crate::stalls::HolderStalls;
 use crate::unlocated::{NodeBacklog, RunningWriteBacks};
 use crate::valid_lengths::ValidLengths;
 
@@ -49,6 +50,7 @@ pub struct PayloadStore {
     pub(crate) attachment_backlog: NodeBacklog,
     pub(crate) copy_batches: CopyBatches,
     pub(crate) hedging: Hedging,
+    pub(crate) stalls: HolderStalls,
     pub(crate) space_waiters: SpaceWaiters,
     /// The counters and the archive budget of the scrubs.
     pub scrub: ScrubState,
@@ -97,6 +99,7 @@ impl PayloadStore {
             attachment_backlog: NodeBacklog::default(),
             copy_batches: CopyBatches::default(),
             hedging: Hedging::default(),
+            stalls: HolderStalls::default(),
             space_waiters: SpaceWaiters::default(),
             scrub: ScrubState::default(),
             valid_lengths: ValidLengths::default(),

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{GroupKey, NodeId, PayloadId, ShardId, codec};
+use tiermem_proto::{GroupKey, Location, NodeId, PayloadId, ShardId, codec};
 use tiermem_replica::{AttachedCopy, Shard};
 use tiermem_shard::PayloadRecord;
 use tiermem_storage::scheduler::Priority;
@@ -61,6 +61,31 @@ impl PayloadStore {
             .iter()
             .map(|node| self.member.call(*node, call.clone(), CALL_TIMEOUT).boxed())
             .collect()
+    }
+
+    /// Returns the location of a copy on a member that is not stalled, for each of the attached `payloads`
+    /// that has one. They belong to one shard.
+    pub(crate) async fn find_unstalled_copies(
+        &self,
+        payloads: Vec<(&GroupKey, PayloadId)>,
+    ) -> Vec<Option<Location>> {
+        let mut locations = vec![None; payloads.len()];
+        let shard_id = self.member.get_map().find_shard(payloads[0].0.as_bytes());
+        let Some(shard) = self.replicas.get_shard(shard_id) else { return locations };
+        let mut members = self.list_surviving_members(&shard);
+        members.retain(|member| !self.stalls.is_stalled(*member));
+        let ids = Vec::from_iter(payloads.iter().map(|(_, id)| *id));
+        let mut replies = self.find_attached_copies(shard_id, &ids, &members);
+        while locations.contains(&None)
+            && let Some(reply) = replies.next().await
+        {
+            for (location, copy) in locations.iter_mut().zip(reply.unwrap_or_default()) {
+                if let Some(AttachedCopy::Segment(copy)) = copy {
+                    location.get_or_insert(copy);
+                }
+            }
+        }
+        locations
     }
 
     /// As [`Self::fetch_payloads`], if some of `payloads` have no location. Such a payload is

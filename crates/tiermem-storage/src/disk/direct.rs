@@ -14,6 +14,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
+use tokio::sync::Semaphore;
 
 use super::aio::AioQueue;
 use super::aligned::AlignedBuffer;
@@ -37,6 +38,9 @@ const LOG_SETTINGS: Settings =
     Settings { max_cached_file_count: 6, queue_depth: 8, reports_unknown_files: false };
 /// A longer request would occupy a runtime thread with copying and with pinning pages.
 const MAX_AIO_LENGTH: usize = 128 << 10;
+/// Bounds the reads that occupy a blocking thread. The reads of a stalled disk thus leave threads of the
+/// foreground pool to other work, and those whose caller has left do not queue for one.
+const MAX_BLOCKING_READ_COUNT: usize = crate::Workers::MAX_BLOCKING_THREAD_COUNT * 3 / 4;
 
 thread_local! {
     /// The aligned source of this thread's writes. Reuse avoids page faults and zeroing.
@@ -48,6 +52,7 @@ pub struct DirectDisk {
     directory: Arc<Directory>,
     /// `None` where AIO is unavailable.
     queue: Option<AioQueue>,
+    blocking_reads: Arc<Semaphore>,
 }
 
 impl DirectDisk {
@@ -87,7 +92,8 @@ impl DirectDisk {
         })?;
         let queue = AioQueue::create(settings.queue_depth)
             .inspect_err(|error| tracing::info!(%error, "Linux AIO is unavailable; using threads"));
-        Ok(Self { directory: Arc::new(opened), queue: queue.ok() })
+        let blocking_reads = Arc::new(Semaphore::new(MAX_BLOCKING_READ_COUNT));
+        Ok(Self { directory: Arc::new(opened), queue: queue.ok(), blocking_reads })
     }
 
     /// Returns the queue and the open file if a request of `length` bytes can use AIO.
@@ -187,7 +193,9 @@ impl Disk for DirectDisk {
                 return Ok(buffer.into_bytes().slice(prefix_length..prefix_length + length));
             }
         }
+        let permit = self.blocking_reads.clone().acquire_owned().await;
         self.run_blocking(move |directory| {
+            let _permit = permit;
             let file = directory.open_file(name)?;
             read_aligned(&file, offset, length).map_err(|error| {
                 let message = format!(
