@@ -5,7 +5,7 @@ use tiermem_verify::model::cutover::{self, CutoverModel};
 use tiermem_verify::model::membership::{self, MembershipModel};
 use tiermem_verify::model::one_round::{self, OneRoundModel};
 use tiermem_verify::model::restart::{self, RestartModel};
-use tiermem_verify::model::{Report, SearchOrder, check_model};
+use tiermem_verify::model::{Report, SearchOrder, check_model, early_apply};
 
 const THREAD_COUNT: usize = 2;
 const RESTART_BOUNDS: restart::Bounds = restart::Bounds {
@@ -280,6 +280,33 @@ fn each_removed_one_round_rule_has_a_counterexample() {
         // With one thread, the property that is violated first does not depend on scheduling.
         let model = OneRoundModel::new(bounds, Some(rule)).unwrap();
         let report = check_model(model, SearchOrder::BreadthFirst, 1);
+        assert!(report.counterexamples.contains_key(expected), "without {rule:?}: {report:#?}");
+    }
+}
+
+#[test]
+fn early_apply_is_safe_and_needs_each_of_its_rules() {
+    use early_apply::{
+        ANSWER_HAS_THREE_COPIES, BACKUP_IS_COMPLETE, Bounds, EarlyApplyModel, LOG_COVERS_INDEX,
+        MEMORY_IS_BOUNDED, Rule, STATE_IS_LATEST_PREFIX,
+    };
+    let check_early_apply = |removed_rule| {
+        let model = EarlyApplyModel::new(Bounds { entries: 3 }, removed_rule).unwrap();
+        check_model(model, SearchOrder::BreadthFirst, 1)
+    };
+    assert_safe(&[check_early_apply(None)]);
+    let cases = [
+        (Rule::OwnWriteBeforeCount, ANSWER_HAS_THREE_COPIES),
+        (Rule::StopAtBarrier, STATE_IS_LATEST_PREFIX),
+        (Rule::IndexAfterLog, LOG_COVERS_INDEX),
+        (Rule::AtomicRemoval, STATE_IS_LATEST_PREFIX),
+        (Rule::RowsOutlastTerm, STATE_IS_LATEST_PREFIX),
+        (Rule::StoredFlushPosition, LOG_COVERS_INDEX),
+        (Rule::EarlyKeyLog, BACKUP_IS_COMPLETE),
+        (Rule::Budget, MEMORY_IS_BOUNDED),
+    ];
+    for (rule, expected) in cases {
+        let report = check_early_apply(Some(rule));
         assert!(report.counterexamples.contains_key(expected), "without {rule:?}: {report:#?}");
     }
 }

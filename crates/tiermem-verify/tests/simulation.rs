@@ -51,6 +51,7 @@ fn seed_with_all_shapes_replays_exactly() {
         has_read_errors: true,
         has_write_mode_changes: true,
         has_several_services: true,
+        has_disk_stalls: true,
     };
     let run = move || run_seed_with_shape(1005, shape).unwrap();
     assert_eq!(run(), std::thread::spawn(run).join().unwrap());

@@ -28,6 +28,8 @@ struct State {
     random: SmallRng,
     latency: RangeInclusive<Duration>,
     added_latency: Duration,
+    /// No operation ends before this time.
+    stall_end: Option<Instant>,
     capacity_bytes: u64,
     is_out_of_space: bool,
     fails_next_sync: bool,
@@ -126,6 +128,7 @@ impl MemoryDisk {
             random: SmallRng::seed_from_u64(seed),
             latency: Self::DEFAULT_LATENCY,
             added_latency: Duration::ZERO,
+            stall_end: None,
             capacity_bytes: 1 << 40,
             is_out_of_space: false,
             fails_next_sync: false,
@@ -178,6 +181,16 @@ impl MemoryDisk {
     /// Makes each operation and each sync take `latency` longer.
     pub fn set_added_latency(&self, latency: Duration) {
         self.state.lock().added_latency = latency;
+    }
+
+    /// Makes each operation and each sync that starts within `duration` wait for its end.
+    pub fn stall(&self, duration: Duration) {
+        self.state.lock().stall_end = Some(Instant::now() + duration);
+    }
+
+    /// The remaining time of [`MemoryDisk::stall`].
+    fn get_remaining_stall(&self) -> Duration {
+        self.state.lock().stall_end.map_or(Duration::ZERO, |end| end - Instant::now())
     }
 
     /// Sets the size of the device, which determines its free space.
@@ -262,7 +275,7 @@ impl MemoryDisk {
     }
 
     pub(crate) async fn simulate_latency(&self) {
-        let latency = {
+        let latency = self.get_remaining_stall() + {
             let state = &mut *self.state.lock();
             state.random.random_range(state.latency.clone()) + state.added_latency
         };

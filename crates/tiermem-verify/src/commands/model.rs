@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use tiermem_verify::model::cutover::{self, CutoverModel};
+use tiermem_verify::model::early_apply::{self, EarlyApplyModel};
 use tiermem_verify::model::membership::{self, MembershipModel};
 use tiermem_verify::model::one_round::{self, OneRoundModel};
 use tiermem_verify::model::restart::{self, RestartModel};
@@ -57,13 +58,23 @@ enum ModelCommand {
         #[arg(long, value_name = "RULE", help_heading = "Variants")]
         without: Option<one_round::Rule>,
     },
+    /// Checks a leader that applies committed entries before its own disk has them.
+    EarlyApply {
+        #[command(flatten, next_help_heading = "Bounds")]
+        bounds: early_apply::Bounds,
+        /// Removes a rule, to show the counterexample that it prevents.
+        #[arg(long, value_name = "RULE", help_heading = "Variants")]
+        without: Option<early_apply::Rule>,
+    },
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let parse_defaults = |name| clap::Parser::parse_from(["model", name]);
     let commands = match arguments.model {
         Some(command) => vec![command],
-        None => ["restart", "membership", "cutover", "one-round"].map(parse_defaults).to_vec(),
+        None => ["restart", "membership", "cutover", "one-round", "early-apply"]
+            .map(parse_defaults)
+            .to_vec(),
     };
     let (order, thread_count) = (arguments.order, arguments.threads.get());
     for command in commands {
@@ -81,6 +92,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             }
             ModelCommand::OneRound { bounds, without } => {
                 check_model(OneRoundModel::new(bounds, without)?, order, thread_count)
+            }
+            ModelCommand::EarlyApply { bounds, without } => {
+                check_model(EarlyApplyModel::new(bounds, without)?, order, thread_count)
             }
         };
         let Report { state_count, max_depth, counterexamples, unreached_properties } = report;

@@ -1,13 +1,15 @@
-//! Exhaustive checks of four bounded models, with `stateright`.
+//! Exhaustive checks of five bounded models, with `stateright`.
 //!
 //! - [`restart`]: elections, commits and reads under restarts with a current, older or empty disk.
 //! - [`membership`]: the same faults across successive replacements and a split.
 //! - [`cutover`]: migration attempts and the deletion of files, on the production state machine.
 //! - [`one_round`]: a commit whose payload is attached to its entry.
+//! - [`early_apply`]: a leader that applies committed entries before its own disk has them.
 //!
 //! Each model has variants without one rule. Their counterexamples show that the check can fail.
 
 pub mod cutover;
+pub mod early_apply;
 pub mod membership;
 pub mod one_round;
 pub mod restart;

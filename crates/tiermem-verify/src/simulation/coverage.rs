@@ -33,6 +33,8 @@ pub enum CoveragePoint {
     DelayedOffloadedJob,
     ReadErrors,
     WriteModeChange,
+    EarlyApply,
+    LostEarlyState,
 }
 
 impl CoveragePoint {
@@ -57,6 +59,8 @@ impl CoveragePoint {
         (Self::DelayedOffloadedJob, "delayed jobs of an apply thread"),
         (Self::ReadErrors, "periods in which all reads of segments failed"),
         (Self::WriteModeChange, "periods in which small commits wrote their payloads first"),
+        (Self::EarlyApply, "stalls in which a leader applied entries early"),
+        (Self::LostEarlyState, "power losses of such a leader"),
     ];
 }
 

@@ -19,6 +19,8 @@ use tokio::time::Instant;
 /// Small, so that a run of seconds rotates, rewrites and reuses the files of the Raft log.
 const LOG_FILE_BYTES: u64 = 16 << 10;
 const FLUSH_LATENCY: Duration = Duration::from_millis(15);
+/// After a stall, a flush returns this late, so that the log has caught up by then.
+const STALLED_FLUSH_DELAY: Duration = Duration::from_millis(200);
 /// The Unix time at which every simulation starts.
 pub(super) const START_TIME_US: u64 = 1_800_000_000_000_000;
 
@@ -29,6 +31,7 @@ pub(super) struct SimulatedIndex {
     pub has_changed: AtomicBool,
     pub is_full: AtomicBool,
     is_damaged: AtomicBool,
+    stall_end: Mutex<Option<Instant>>,
 }
 
 #[async_trait]
@@ -47,7 +50,12 @@ impl Index for SimulatedIndex {
         if self.is_full.load(Ordering::Relaxed) {
             return Err(StorageError::Full("the index has no space".into()));
         }
-        self.rows.flush().await
+        self.rows.flush().await?;
+        let stall_end = self.stall_end.lock().filter(|end| *end > Instant::now());
+        if let Some(stall_end) = stall_end {
+            tokio::time::sleep_until(stall_end + STALLED_FLUSH_DELAY).await;
+        }
+        Ok(())
     }
 
     async fn scrub(&self, _: &Scheduler) -> Result<u64> {
@@ -116,6 +124,14 @@ impl DiskImage {
         self.disk.set_added_latency(latency);
         // A synced write is two operations.
         self.log.get_disk().set_added_latency(latency / 2);
+    }
+
+    /// Makes the operations of the segments and of the log that start within `duration` wait for its end.
+    /// A flush of the index takes effect at once, and returns late, which is the hardest case for the log.
+    pub fn stall(&self, duration: Duration) {
+        self.disk.stall(duration);
+        self.log.get_disk().stall(duration);
+        *self.index.stall_end.lock() = Some(Instant::now() + duration);
     }
 
     /// Sets the size of the segment disk, which determines its free space.

@@ -18,6 +18,7 @@ mod clocks;
 mod cluster;
 mod copies;
 mod coverage;
+mod disk_stalls;
 mod gateway;
 mod log_audit;
 mod machine;

@@ -17,6 +17,7 @@ use tiermem_proto::{Tier, api};
 use super::apply_thread::delay_offloaded_jobs;
 use super::clocks::{draw_clock_skew_us, run_clock_audit, run_clock_faults, run_monotonic_jumps};
 use super::copies::RestoreDrill;
+use super::disk_stalls::run_disk_stalls;
 use super::log_audit::run_log_audit;
 use super::nemesis::Nemesis;
 use super::overrides::audit_overrides;
@@ -179,6 +180,9 @@ async fn run_workload(
     }
     if shape.has_write_mode_changes {
         tokio::spawn(run_write_mode_changes(cluster.clone(), workload.clone()));
+    }
+    if shape.has_disk_stalls {
+        tokio::spawn(run_disk_stalls(cluster.clone(), FAULT_DURATION));
     }
     if shape.has_log_audit {
         tokio::spawn(run_log_audit(cluster.clone(), workload.clone()));

@@ -39,6 +39,8 @@ pub struct RunShape {
     pub has_write_mode_changes: bool,
     /// Whether the archive has three services, of which the faults affect one.
     pub has_several_services: bool,
+    /// Whether disks, mostly those of leaders, complete no operation for up to some seconds.
+    pub has_disk_stalls: bool,
 }
 
 impl RunShape {
@@ -66,6 +68,7 @@ impl RunShape {
             has_read_errors: seed % 17 >= 14,
             has_write_mode_changes: seed % 29 >= 22,
             has_several_services: seed % 31 % 3 == 1,
+            has_disk_stalls: (seed % 41).is_multiple_of(3),
         }
     }
 }

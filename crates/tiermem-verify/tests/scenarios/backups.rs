@@ -5,6 +5,7 @@ mod chains;
 mod completeness;
 mod costs;
 mod discarded_histories;
+mod disk_stalls;
 mod erasure;
 mod loss_hold;
 mod maps;

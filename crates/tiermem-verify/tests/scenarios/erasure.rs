@@ -25,7 +25,7 @@ use crate::fixture::{
 use crate::planted_bugs::check_run;
 
 /// Lists the kinds of storage that have the key of `group`. Each payload is stored with it.
-async fn find_group(scenario: &Scenario, group: usize) -> Result<Vec<&'static str>> {
+pub async fn find_group(scenario: &Scenario, group: usize) -> Result<Vec<&'static str>> {
     let (namespace, name) = scenario.workload.name_group(group);
     find_bytes(scenario, GroupKey::new(DEFAULT_TENANT, &namespace, &name).as_bytes()).await
 }

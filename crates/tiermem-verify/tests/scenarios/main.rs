@@ -20,6 +20,7 @@ mod conversion;
 mod crashes;
 mod damping;
 mod devices;
+mod disk_stalls;
 mod dram_holds;
 mod elasticity;
 mod erasure;
