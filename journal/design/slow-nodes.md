@@ -86,6 +86,26 @@ was paced only later. A follower that catches up from the log is limited only by
 On the 1-vCPU clusters, I killed a node at 70% of the measured saturation. Those runs were cut short, so they have no latencies. The other four nodes had almost no idle time, and calls timed
 out in two of three clusters with fe0edb6, and in one of three before.
 
+## Withheld CPU time
+
+On 300 machines whose hosts withheld 12% of the CPU time, and over 29% on a tenth of them, slow leaders passed a shard on 337 times in six minutes. The logs of that run are gone, so the cause is inferred. A node leads
+two shards, and its recovery delay grows from 10 to 30, 90 and 270 s. A node near the limit is thus evicted four times in six minutes, and 337 transfers need only about 40 such nodes.
+
+Ten local nodes of acfe92bb ran 400 turns/s, with SIGSTOPs of exponential length. All lost 8% of their time in stops of 8 ms, which gave a recall p99 of 22 ms. Two lost more: the same two for 50 s, and then
+another pair every 6 s for 65 s. `cluster.slow_node_margin=10s` turned the rule off. Each cell is one run; the loopback interface had no delay.
+
+| Two nodes lose | Pair | Evictions | Recall p99 in ms; recalls over 50 ms | Without the rule |
+|---|---|---|---|---|
+| 35%, in stops of 25 ms | Steady | 0 | 69; 402 | 73; 422 |
+| | Changing | 0 | 59; 352 | 62; 374 |
+| 50%, in stops of 60 ms | Steady | 1 of 2, after 17 s | 159; 940 | 201; 1,461 |
+| | Changing | 4 | 156; 1,363 | 146; 1,197 |
+
+- **An eviction helps if the loss lasts, and costs a little if it does not.** All five came from round trips of 24 to 33 ms, against 2 ms. With a changing pair, the noise had moved on about when they took effect, and
+  the rebuild of warm copies sent 276 GETs.
+- **The rule evicts too rarely here, not too often.** Late ticks select the ratio of 10, and a node without CPU time has those. Even a margin of 1 ms evicted nobody in the first two rows.
+- The rule is unchanged. A lower ratio for an excess that lasts for 10 s would help the steady rows, but that ratio is what ended the cascades below, and it needs a run on separate machines.
+
 ## Mistakes
 
 - **Evictions cascaded in those runs.** Queues alone made saturated nodes differ by 3 to 15 times, and three or four healthy nodes of each cluster were evicted in turn. The injected

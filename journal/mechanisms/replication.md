@@ -62,6 +62,7 @@ In these cases, a commit takes two rounds, and writes its *payloads first*:
 | The shard has 4,096 unlocated payloads of this leader, or all shards that the node leads have 16,384. | Each costs memory, time at a boot, and space in the report for `declare-lost`. |
 | The shards that the node leads have 3 MiB of uncommitted attachments, or a responsive member is full. A node is full for 1 s after an attachment has found no space. | The logs would take the attachments, and use up their reserve. |
 | A write of the leader has taken 0.5 s within the last 5 s. | Only this path can avoid the disk of the leader. |
+| The leader has [applied entries early](#early-apply). | The same. |
 | The node leads over 1,600 commits/s, and its tasks run on the [pool](runtime.md). | The entry with the locations costs [a tenth of the peak rate](../design/saturation.md). |
 | The shard is below [cluster version](../../docs/internals/formats.md#cluster-version) 6. | Older builds know no attachments. |
 
@@ -73,6 +74,20 @@ Holders and preferred voters follow one order. A peer that acknowledges appends 
 second fastest comes late in it, and a [slow node](../../docs/operations/slow-nodes.md) last. If the first three are in one zone, the best member of another zone
 becomes the third. For a zone without a majority of the voters that is mandatory, also for hedges, write-backs and repairs.
 
+## Early apply
+
+A late attachment also goes to the lazy voters if it lacks only the write of the leader. Once three followers have committed an entry that the leader has not stored:
+
+| Subject | Rule |
+|---|---|
+| Applying | The leader applies the committed commands to rows in memory, and answers their callers. It applies them to the index once it has stored them. |
+| Barriers | It stops at an entry of consensus (`Rejoin`, configuration, core), at a split, and at a command that fails. The control group applies nothing early. |
+| Memory | The entries, attachments and rows of the early commands of a node take at most 64 MiB. |
+| Reads, migrations, backups, erasure | They see the early rows, through `Shard::take_snapshot` and `ShardView::applied`. |
+| Flushes, truncations, snapshots for peers, pins, releases of segments, repairs of rows | They see only the index, through `Shard::take_stored_snapshot` and `ShardView::stored`. |
+| New commits | They write their payloads first, to three other nodes. Three followers get each entry at once. |
+| The end of the term | The early rows stay until the index has their entries. A leader whose write takes 2 s passes its role on. |
+
 ## Read
 
 1. The leader confirms its role, without a lease. It runs a round of heartbeats that starts after the
@@ -81,7 +96,7 @@ becomes the third. For a zone without a majority of the voters that is mandatory
 2. It resolves the read in one snapshot of the index.
 3. It fetches exactly those payload IDs: from DRAM, its own disk, a responsive peer, or the archive,
    in that order. It verifies each checksum, and tries the next copy after a failure or the [hedge delay](../../docs/operations/slow-nodes.md#hedges). A
-   holder that is responsive and not slow gets 2 s before the archive is tried.
+   holder that is responsive and not slow gets 2 s before the archive is tried, unless it [has stalled](slow-nodes.md#stalled-holders).
 
 For a read of up to 1 MiB that does not need the archive, steps 2 and 3 run during step 1. They are repeated
 if the group differs in the confirmed snapshot.

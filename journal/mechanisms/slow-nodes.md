@@ -38,5 +38,15 @@ once all its replicas have caught up.
 ## Hedges
 
 A write or read of payloads is also sent to another holder after twice the 95th percentile of recent ones, plus
-2 ms and 10 ms a MB. A node hedges at most 5% of its transfers plus 10 a second, after a burst of 100. Replacing an
+2 ms and 10 ms a MB. Writes, local reads and remote reads each have their own percentile, which starts from their first 32 samples. A node hedges at most 5% of its transfers plus 10 a second, after a burst of 100. Replacing an
 unresponsive holder, or a slow one for a read, does not count.
+
+## Stalled holders
+
+For one node, a holder is *stalled* once a foreground read is late, and the holder has answered no other since that read began. The holder may be the node itself. One probe
+repeats the read, and the stall ends with the probe.
+
+- A stalled holder ranks after the other responsive holders, and before the archive.
+- A read that waits for it goes to a holder that is not stalled, outside the budget of hedges. For an attached payload, the leader asks the members for such a copy.
+- From 100 ms after the start of the stall, a read without another holder goes to the archive. A node has at most 64 such reads, or 32 MiB, in flight,
+  and starts none while the reads of that archive service are congested, unanswered or queued.
