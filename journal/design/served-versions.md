@@ -54,3 +54,30 @@ which all protected a log that was written again. Its cost is the size of the ol
 - A retry across the conversion from version 4 has another digest if its operations are not sorted by name. It is refused, and never applied twice.
 - On 300 nodes: one `Describe` from each node to each peer at the first start (twice for formats 3 to 5), with no retry, and one entry for each shard.
   Without a leader nothing is proposed. A leader repeats its proposal at most once a second. The archive gets no request.
+
+## Result
+
+| | acfe92bb | Now |
+|---|---|---|
+| Calls of `supports(Feature::...)` in `src/` | 112 | 42, of which 9 are new ones of version 8 |
+| Features of versions 5 to 7 | 61 | 30 |
+
+The three commits that delete code remove 5,173 lines and add 1,868, with tests and regression scripts. Outside test files, they remove 2,851 and add 979.
+
+Each of these ran once from acfe92bb to a development build, and passed: `tiermem-verify upgrade` (4,527 commits, no error), and a recorded history with
+33 faults, a rollback and four restores (13,684 acknowledged commits, no violation). A new node beside four of acfe92bb at version 6 exited, and acfe92bb then reopened its directory.
+
+## What stays, and what no test covers now
+
+- The order of the terms in the statistics of a text search is that of version 6, because acfe92bb sends it. It can go with version 7.
+- The clients still check the version of a node before they send search fields, since an old node would drop them.
+- The simulation can no longer create a cluster that serves at version 4. So BACKUP-36 has lost its three scenarios, one of them its expected failure, and ERASE-35 its expected failure at version 5.
+  The fixture `release-4` still checks two refusals of that restore.
+- No scenario splits a shard that has inline rows, which only version 5 permits. Their write-back, snapshots, power cuts and reads are tested with entries that the scenario proposes itself.
+- No fixture has an unfinished accepted loss of version 4. A scenario stores the same declarations in a cluster of the present version.
+- ADAPTER-139 stays open for clusters that an earlier release has repaired at version 5, since that repair left no trace.
+
+## Mistakes
+
+- The first `log-7.bin` lacked the entries that the generator's helpers had applied. Its test failed on entry 17, before the file was committed.
+- The node wrote the file `inode` before it asked its peers. The test that compares all files of the directory found that.

@@ -39,4 +39,4 @@ was stopped before it had verified all imported objects.
 - The next backup of a shard waits for the control group after a restart of its leader's node, a split, or a change of tenants, tokens or policy.
 - A failed TLS handshake at an old address has no time limit if the archive is full or the claim of the old cluster is empty.
 - A restore returns the writes that an accepted loss dropped, if the shard has no later backup. It splits shards if there are too few for the new nodes.
-- A restore of version 4 is raised to version 5 only if all new nodes support that. A service without its volume can make it take older backups.
+- A restore raises an older cluster version to 7. A service without its volume can make one of version 4 take older backups.

@@ -9,7 +9,7 @@ a node that is in contact with the leader, and it resends a call whose node has 
 
 A client with fewer than five endpoints sends its first read to one of them at once, which forwards it. It tries the others after 20 ms.
 
-A request ID counts for one group or namespace. A retry may be streamed or not, and from cluster version 5 the order of its names may differ.
+A request ID counts for one group or namespace. A retry may be streamed or not, and the order of its names may differ.
 
 ## Idle streams
 

@@ -6,8 +6,7 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 - A node that is empty, or was down during a move, joins a copy only if more than half of the other nodes in its `--join` answer from that copy.
 - A new client calls a copy only if more than half of its endpoints belong to it.
 - A running client follows a move if the nodes keep their directories and exchange their addresses. It also follows if the node at one of its
-  endpoints keeps its address and directory. Below cluster version 5, it must call such a node before that node restarts.
+  endpoints keeps its address and directory.
 - Otherwise, a running client enters no copy, and if only a copy answers, it gets the same status as a new client. It changes to another
   cluster only if most of the nodes that it knows answer from there, or if most of its endpoints do and no known node answers from its own cluster.
 - While the original is stopped, `declare-lost --accept-data-loss` in an identical snapshot makes the snapshot the owner of the archive.
-- `tiermem archive hold` needs cluster version 6.

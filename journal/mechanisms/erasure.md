@@ -86,6 +86,3 @@ cargo test -p tiermem-verify --test scenarios erasure::  # crashes, migrations a
 ```
 
 ## Older cluster versions
-
-At cluster version 4, `tiermem erase` fails until `tiermem upgrade finalize`, but deleted data is still erased within the deadline. Trimmed records then stay while they share a payload with a
-remaining record. Before version 6, a new leader starts the pass of its shard again.

@@ -14,10 +14,8 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 ## The hold after an accepted loss
 
 The cluster first backs up all shards, for which it waits at most an eighth of `erasure.deadline`, and then deletes nothing in the archive during the retention. A restored cluster has the
-same hold from the time at which it first runs. Both holds count in cluster time. At cluster version 4, only upgraded nodes keep the hold. It then counts from the replacement of the lost nodes,
-and begins again at each start of a node and at `upgrade finalize`.
+same hold from the time at which it first runs. Both holds count in cluster time.
 
 ## `shard repair`
 
-Each halted replica of the data shard recomputes its derived rows, and resumes if the failed log entry then succeeds. Otherwise it stores nothing. If the shard has halted at cluster
-version 4, `--accept-data-loss` needs `tiermem upgrade finalize` first.
+Each halted replica of the data shard recomputes its derived rows, and resumes if the failed log entry then succeeds. Otherwise it stores nothing.

@@ -10,7 +10,7 @@ Servers derive their own token and the keys of the archive service from `ca.key`
 
 A node that has missed a revocation may forward a call with the token, but other leaders refuse it.
 
-A namespace and an expiry need cluster version 6, and apply only to the tokens of tenants. A token with a namespace lists at most that namespace, and its `export` needs `--namespace`. The creation of an
+A namespace and an expiry apply only to the tokens of tenants. A token with a namespace lists at most that namespace, and its `export` needs `--namespace`. The creation of an
 expiring token fails while the reachable clocks are over 2 s apart, and a call fails if they disagree on whether its token has expired. A later creation removes the expired tokens.
 
 A new tenant with the name of a deleted one inherits no data, overrides, tokens, request results or usage, and does not see the shard boundaries inside an old namespace.
