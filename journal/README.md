@@ -125,6 +125,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Only its time or an operator ends a hold](design/deletion-holds.md)
 - [One validating queue for all deletions of packs](design/deletion-queue.md)
 - [No last local copy is dropped without a recorded marker](design/required-markers.md)
+- [Uploads without a central step](design/stored-packs.md)
 
 ## Membership, failures and scale
 

@@ -1,5 +1,7 @@
 # No last local copy is dropped without a recorded marker (rule A1)
 
+From cluster version 8 on, [each service has its own marker](stored-packs.md).
+
 ## Problem
 
 The wait for a sequence marker had three exits that permitted the drop: a timeout of 5 s, a 507, and any error in a demotion. Reading the code for

@@ -18,6 +18,8 @@ checksum mismatch, in the last ten minutes. A service that returns no checksum g
 
 ## A shared confirmation
 
+[Uploads without a central step](stored-packs.md) has replaced the listing of this section.
+
 The read-back also showed that the archive which passes the check has the pack. Rule A1 needs that after the marker. So a pack with a proof still needs its size confirmed, by a HEAD or a listing.
 
 | Option | Requests for each pack, computed | Decision |

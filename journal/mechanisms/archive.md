@@ -42,7 +42,7 @@ By default a PUT carries `x-amz-checksum-crc64nvme`. The service must have store
 
 A new pack is read back before it replaces a local copy, unless the service proves that it verifies checksums. For that, it must return the checksum of
 the pack, and must have refused a PUT of `CLUSTER_ID/checksum-probe` with a wrong checksum in the last ten minutes. The node then checks only the size of
-the stored pack. The bundled service gives that proof. Concurrent demotions wait up to 6 s, so that they can share one listing for each shard.
+the stored pack. The bundled service gives that proof.
 
 409 or 412 to a PUT: An earlier attempt may have succeeded, so the node compares the footer of the object.
 
@@ -60,20 +60,36 @@ are deleted too, if the bucket permits that.
 ## Sequence markers
 
 An outdated copy of the archive, such as the directory beneath a mount point, is refused too, whichever cluster has run on it.
-From cluster version 5 on, the cluster recognizes it by *sequence markers*: empty objects that it writes to every service and then
-records in the control group. A copy from before the latest marker is refused. A marker follows each change of the archive within
-about 10 s, and there is one at least every five minutes.
+The cluster recognizes it by *sequence markers*: empty objects that the control leader writes to a service and then records in the
+control group. A copy of that service from before its latest marker is refused. A marker follows each change of the archive within
+about 10 s, and there is one at least every five minutes. If the control leader cannot reach a service, it appoints a node to write the marker.
 
-No payload loses a local copy or its previous pack until a marker has followed the upload of its new pack. One marker covers all
-earlier packs. If none can be recorded, the data stays where it is, and `status` shows `archive_write_failing`:
+No payload loses a local copy or its previous pack until a marker on the service of its new pack has followed the upload. One marker covers all
+earlier packs of that service. A service gets at most one a second for demotions, and one at once for a move, a repair or an eviction.
+
+Between its PUT and its verification, a pack is *stored*. It belongs to its open attempt, and counts as no copy.
+
+| Event | A stored pack of a demotion or an eviction |
+|---|---|
+| A marker or a check is unavailable | Waits. After 5 s, its shard goes on with other groups. New uploads to that service fail while its markers fail. |
+| The service is the wrong one, lacks the pack, or answers its marker with 507 | Is discarded |
+| An erasure waits for its attempt | Is discarded at its next unavailable check |
+| The shard gets a new leader | Is discarded |
+| It has waited for 60 s | Loses the groups that a job without an upload needs |
+
+A move, a repair and a rewrite fail at the first unavailable check, because something waits for their result. While no marker can be
+recorded, the data stays where it is, and `status` shows `archive_write_failing`:
 
 | Cause | What waits | A move to the archive fails with |
 |---|---|---|
 | The control group has no quorum | Uploads, demotions, and the compaction and erasure of packs. A node that has not reached the control leader since its start writes no backup either. | `UNAVAILABLE` |
-| Any one service refuses even empty objects | Uploads, demotions, and the rewrites of packs | `TIER_FULL` |
+| A service refuses even empty objects | The uploads, demotions and rewrites of its packs | `TIER_FULL` |
 
 Commits fail with `TIER_FULL` once NVMe is full. A copy from such a period is accepted, because it
 lacks no pack that has replaced a copy. If the cluster has used such a copy, copy its objects into the real archive.
+
+Each marker covers all services at cluster version 7, after `take-ownership`, and after a change of the addresses, until all have taken a new one.
+At version 7, no pack waits, and the control leader appoints no node.
 
 ## Tests
 

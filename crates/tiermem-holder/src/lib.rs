@@ -31,9 +31,9 @@ use std::sync::Arc;
 pub use compaction::Compact;
 pub use dropped::DroppedPayloads;
 pub use erasure::{
-    CompactForErasure, ErasureState, ExportLease, LiveBytes, RewriteTrimmedPayloads,
-    compute_max_erasure_pause, load_hashes, measure_age, poll_erasure, request_compaction,
-    rewrite_trimmed_payloads, wait_for_index_purge,
+    CompactForErasure, DiscardStalledPacks, ErasureState, ExportLease, LiveBytes,
+    RewriteTrimmedPayloads, compute_max_erasure_pause, load_hashes, measure_age, poll_erasure,
+    request_compaction, rewrite_trimmed_payloads, wait_for_index_purge,
 };
 pub use former_references::{ListSegmentReferences, SegmentReferences};
 pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive};

@@ -1,9 +1,10 @@
 //! Runs batches of jobs as migration attempts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::stream::{self, StreamExt};
+use tiermem_admission::{Stage, begin_stage};
 use tiermem_placement::{Action, Attempt, Job, JobOutcome, Purpose, split_into_batches};
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Epoch, Error, GroupKey, Result};
@@ -15,16 +16,21 @@ use crate::engine::Engine;
 use crate::planted::delete_vacated_segments;
 use crate::upload::Uploader;
 
+/// The jobs of one attempt.
+struct Batch {
+    purpose: Purpose,
+    epoch: OnceLock<Epoch>,
+}
+
 /// The groups and epochs of the running attempts.
 #[derive(Default)]
 pub(crate) struct Claims {
     /// The latest batch that claimed each group.
-    groups: BTreeMap<GroupKey, (u64, Purpose)>,
+    groups: BTreeMap<GroupKey, Arc<Batch>>,
     /// The groups that a pack rewrite has found busy during an urgent erasure. No move and no promotion
     /// starts on them, because a sequence of those would preempt each retry of the rewrite.
     pub reserved_groups: BTreeSet<GroupKey>,
     pub epochs: BTreeSet<Epoch>,
-    batch_count: u64,
 }
 
 impl Claims {
@@ -33,7 +39,7 @@ impl Claims {
     }
 
     pub fn is_compacting(&self, group: &GroupKey) -> bool {
-        self.groups.get(group).is_some_and(|(_, purpose)| *purpose == Purpose::SegmentCompaction)
+        self.groups.get(group).is_some_and(|batch| batch.purpose == Purpose::SegmentCompaction)
     }
 
     pub fn list_groups(&self) -> Vec<GroupKey> {
@@ -42,23 +48,31 @@ impl Claims {
 }
 
 /// Releases the claims of a batch, and counts its jobs, however the attempt ends.
-struct ClaimGuard<'a> {
-    engine: &'a Engine,
-    batch_id: u64,
+struct ClaimGuard {
+    engine: Arc<Engine>,
+    batch: Arc<Batch>,
     groups: Vec<GroupKey>,
-    epoch: Option<Epoch>,
     completed_count: usize,
 }
 
-impl Drop for ClaimGuard<'_> {
+impl ClaimGuard {
+    fn has_claim(&self, claims: &Claims, group: &GroupKey) -> bool {
+        claims.groups.get(group).is_some_and(|batch| Arc::ptr_eq(batch, &self.batch))
+    }
+}
+
+impl Drop for ClaimGuard {
     fn drop(&mut self) {
         let mut claims = self.engine.claims.lock();
         for group in &self.groups {
-            if claims.groups.get(group).is_some_and(|(batch_id, _)| *batch_id == self.batch_id) {
+            if self.has_claim(&claims, group) {
                 claims.groups.remove(group);
             }
         }
-        claims.epochs.retain(|epoch| Some(*epoch) != self.epoch);
+        if let Some(epoch) = self.batch.epoch.get() {
+            claims.epochs.remove(epoch);
+            self.engine.stored_packs.finish_attempt(*epoch);
+        }
         drop(claims);
         let abandoned_count = self.groups.len() - self.completed_count;
         self.engine.migrator.counters.record_jobs(self.completed_count, abandoned_count);
@@ -68,8 +82,8 @@ impl Drop for ClaimGuard<'_> {
 /// What some jobs have left undone.
 #[derive(Debug, Default)]
 pub(crate) struct BatchResult {
-    /// Groups that did not start, because another attempt has them or uploads are paused, and those
-    /// of a segment compaction that another attempt has preempted.
+    /// Groups that did not start, because another attempt has them or uploads are paused, those of a
+    /// stalled attempt, and those of a segment compaction that another attempt has preempted.
     pub deferred: Vec<GroupKey>,
     /// The number of jobs that started and did not complete.
     pub failed_count: usize,
@@ -91,6 +105,7 @@ pub(crate) fn plan_batches(jobs: Vec<Job>) -> impl Iterator<Item = Vec<Job>> {
 }
 
 /// Runs the migration attempts of one led shard.
+#[derive(Clone)]
 pub(crate) struct AttemptRunner {
     pub engine: Arc<Engine>,
     pub uploader: Arc<Uploader>,
@@ -126,51 +141,72 @@ impl AttemptRunner {
         mut jobs: Vec<Job>,
         copy_slot: Option<OwnedSemaphorePermit>,
     ) -> BatchResult {
-        let mut remainder = BatchResult::default();
-        let mut guard = self.claim_groups(&mut jobs, &mut remainder.deferred);
-        let is_compaction =
-            jobs.first().is_some_and(|job| job.purpose == Purpose::SegmentCompaction);
-        if !jobs.is_empty() {
-            match self.run_attempt(jobs, &mut guard, copy_slot).await {
-                Ok(copy_error) => remainder.error = copy_error,
-                Err(error) => remainder.error = Some(error),
+        let mut deferred = Vec::new();
+        let Some(guard) = self.claim_groups(&mut jobs, &mut deferred) else {
+            return BatchResult { deferred, ..BatchResult::default() };
+        };
+        let (runner, batch, groups) = (self.clone(), guard.batch.clone(), guard.groups.clone());
+        let mut attempt = Box::pin(runner.run_claimed_batch(jobs, guard, copy_slot));
+        let mut remainder = tokio::select! {
+            biased;
+            remainder = &mut attempt => remainder,
+            slot = self.engine.stored_packs.wait_for_stall(|| batch.epoch.get().copied()) => {
+                let attempt = self.engine.migrator.stage_times.record_call(attempt);
+                self.engine.tasks.spawn_background(async move { drop((attempt.await, slot)) });
+                BatchResult { deferred: groups, ..BatchResult::default() }
             }
-        }
-        if is_compaction {
-            // The repair that has fenced a compaction may be waiting for the space that it frees.
-            let claims = self.engine.claims.lock();
-            let is_preempted = |group: &&GroupKey| {
-                claims.groups.get(*group).is_none_or(|(batch_id, _)| *batch_id != guard.batch_id)
-            };
-            remainder.deferred.extend(guard.groups.iter().filter(is_preempted).cloned());
-        }
-        remainder.failed_count = guard.groups.len() - guard.completed_count;
+        };
+        remainder.deferred.extend(deferred);
         remainder
     }
 
-    fn claim_groups(&self, jobs: &mut Vec<Job>, deferred: &mut Vec<GroupKey>) -> ClaimGuard<'_> {
+    async fn run_claimed_batch(
+        self,
+        jobs: Vec<Job>,
+        mut guard: ClaimGuard,
+        copy_slot: Option<OwnedSemaphorePermit>,
+    ) -> BatchResult {
+        let error = self.run_attempt(jobs, &mut guard, copy_slot).await.unwrap_or_else(Some);
+        let mut deferred = Vec::new();
+        if guard.batch.purpose == Purpose::SegmentCompaction {
+            // The repair that has fenced a compaction may be waiting for the space that it frees.
+            let claims = self.engine.claims.lock();
+            deferred.extend(guard.groups.iter().filter(|g| !guard.has_claim(&claims, g)).cloned());
+        }
+        BatchResult { deferred, failed_count: guard.groups.len() - guard.completed_count, error }
+    }
+
+    /// Moves the groups of the `jobs` that cannot start to `deferred`. `None` if no job remains.
+    fn claim_groups(
+        &self,
+        jobs: &mut Vec<Job>,
+        deferred: &mut Vec<GroupKey>,
+    ) -> Option<ClaimGuard> {
         let are_uploads_paused = self.engine.upload_backoff.is_active();
         let mut claims = self.engine.claims.lock();
-        claims.batch_count += 1;
-        let batch_id = claims.batch_count;
+        let can_preempt = |job: &Job, running: &Batch| {
+            let is_preemptible = |epoch: &Epoch| self.engine.stored_packs.is_preemptible(*epoch);
+            job.purpose.preempts(running.purpose)
+                || !job.needs_upload() && running.epoch.get().is_some_and(is_preemptible)
+        };
         let is_blocked = |job: &mut Job| {
-            let running = claims.groups.get(&job.group);
-            running.is_some_and(|(_, purpose)| !job.purpose.preempts(*purpose))
+            claims.groups.get(&job.group).is_some_and(|running| !can_preempt(job, running))
                 || (matches!(job.purpose, Purpose::Move | Purpose::Promotion)
                     && claims.reserved_groups.contains(&job.group))
                 || (are_uploads_paused && job.needs_upload() && job.purpose != Purpose::Move)
         };
         deferred.extend(jobs.extract_if(.., is_blocked).map(|job| job.group));
-        claims.groups.extend(jobs.iter().map(|job| (job.group.clone(), (batch_id, job.purpose))));
+        let batch = Arc::new(Batch { purpose: jobs.first()?.purpose, epoch: OnceLock::new() });
+        claims.groups.extend(jobs.iter().map(|job| (job.group.clone(), batch.clone())));
         let groups = jobs.iter().map(|job| job.group.clone()).collect();
-        ClaimGuard { engine: &self.engine, batch_id, groups, epoch: None, completed_count: 0 }
+        Some(ClaimGuard { engine: self.engine.clone(), batch, groups, completed_count: 0 })
     }
 
     /// Returns the first failure of a copy. Housekeeping closes the attempt afterwards.
     async fn run_attempt(
         &self,
         jobs: Vec<Job>,
-        guard: &mut ClaimGuard<'_>,
+        guard: &mut ClaimGuard,
         copy_slot: Option<OwnedSemaphorePermit>,
     ) -> Result<Option<Error>> {
         let purpose = jobs[0].purpose;
@@ -178,19 +214,14 @@ impl AttemptRunner {
             reach_failpoint(self.engine.member.id, format_args!("{purpose:?}.{side}_{step}"))
         };
         reach_step("before", "begin").await;
-        let epoch = match self
-            .engine
-            .shard
-            .propose(&Command::BeginMigration(guard.groups.clone()))
-            .await?
-        {
+        let epoch = match self.propose_entry(Command::BeginMigration(guard.groups.clone())).await? {
             Outcome::Began(epoch) => epoch,
             other => {
                 return Err(Error::internal(format!("BeginMigration had the outcome {other:?}")));
             }
         };
         self.engine.claims.lock().epochs.insert(epoch);
-        guard.epoch = Some(epoch);
+        guard.batch.epoch.get_or_init(|| epoch);
         reach_step("after", "begin").await;
         let demotions = jobs.iter().filter(|job| job.target == Some(DurableTier::Archive));
         let demoted_groups: Vec<GroupKey> = demotions.map(|job| job.group.clone()).collect();
@@ -220,7 +251,7 @@ impl AttemptRunner {
                     }
                     let change_count = entry.groups.iter().map(|group| group.changes.len()).sum();
                     reach_step("before", step).await;
-                    match self.engine.shard.propose(&Command::Relocate(entry)).await? {
+                    match self.propose_entry(Command::Relocate(entry)).await? {
                         Outcome::Relocated(results) => attempt.record_relocation(results),
                         other => {
                             return Err(Error::internal(format!(
@@ -243,6 +274,11 @@ impl AttemptRunner {
         }
         self.evict_archived_groups(&demoted_groups)?;
         Ok(copier.finish())
+    }
+
+    async fn propose_entry(&self, command: Command) -> Result<Outcome> {
+        let _timer = begin_stage(Stage::Replicate);
+        self.engine.shard.propose(&command).await
     }
 
     /// Drops those of `groups` from DRAM whose serving tier is now the archive.

@@ -19,7 +19,7 @@ use tiermem_proto::{
 };
 use tiermem_shard::PayloadRecord;
 use tiermem_storage::Payload;
-use tiermem_storage::pack::{ArchiveOperation, Confirmation, PackBuilder, RequestClass};
+use tiermem_storage::pack::{ArchiveOperation, PackBuilder, RequestClass};
 use tiermem_storage::scheduler::{CHUNK_BYTES, Priority};
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_transport::split_by_size;
@@ -206,22 +206,49 @@ impl<'a> Copier<'a> {
         total
     }
 
-    /// Reads back the archive copies that `tasks` must verify, and plans an upload for each that
-    /// is corrupt or unreadable. After an error, none of those copies may replace a local one.
-    async fn verify_packs(&self, tasks: &mut [CopyTask], priority: Priority) -> Result<()> {
+    /// Reads back the archive copies that `tasks` must verify, and plans an upload for each that is corrupt
+    /// or unreadable. Removes and returns the tasks on the services that have failed a check.
+    async fn verify_packs(&self, tasks: &mut Vec<CopyTask>, priority: Priority) -> Vec<CopyTask> {
+        let find_pack = |task: &CopyTask| {
+            task.payload.locations.iter().find_map(Location::pack).filter(|_| task.verifies_pack)
+        };
+        let mut services = BTreeMap::new();
+        for task in tasks.iter_mut() {
+            if let Some(pack) = find_pack(task) {
+                services.entry(pack.get_service()).or_insert((pack, Vec::new())).1.push(task);
+            }
+        }
+        let mut verifications = Vec::new();
+        for (service, (pack, tasks)) in services {
+            verifications.push(async move {
+                let result = self.verify_service_packs(pack, tasks, priority).await;
+                result.map_err(|error| self.record_error(error)).is_err().then_some(service)
+            });
+        }
+        let failed_services = Vec::from_iter(join_all(verifications).await.into_iter().flatten());
+        let has_failed = |task: &mut CopyTask| {
+            find_pack(task)
+                .map_or(task.verifies_pack, |pack| failed_services.contains(&pack.get_service()))
+        };
+        tasks.extract_if(.., has_failed).collect()
+    }
+
+    /// As [`Self::verify_packs`], for `tasks` whose packs name the same service as `pack`.
+    async fn verify_service_packs(
+        &self,
+        pack: PackId,
+        tasks: Vec<&mut CopyTask>,
+        priority: Priority,
+    ) -> Result<()> {
         let select_archive_copy = |task: &CopyTask| {
             let mut payload = task.payload.clone();
             payload.locations.retain(|copy| copy.pack().is_some());
             payload
         };
-        let tasks: Vec<_> = tasks.iter_mut().filter(|task| task.verifies_pack).collect();
-        if tasks.is_empty() {
-            return Ok(());
-        }
         let records: Vec<_> = tasks.iter().map(|task| select_archive_copy(task)).collect();
         let payloads: Vec<_> = tasks.iter().map(|task| &task.group).zip(&records).collect();
         let migrator = &self.engine.migrator;
-        migrator.ownership.check_and_require_marker(self.engine.last_upload.get_time()).await?;
+        self.runner.uploader.require_markers(pack, self.purpose).await?;
         let total_bytes = records.iter().map(|payload| payload.size).sum();
         let _permit = self.reserve_memory(Resource::UploadMemory, total_bytes).await;
         // An urgent read may be served from the buffer of an earlier one.
@@ -230,10 +257,10 @@ impl<'a> Copier<'a> {
         // The endpoint may change at any time, so one check runs beside the read and one after it.
         let (results, archive_check) = futures::join!(
             migrator.store.fetch_payloads(&payloads, priority),
-            migrator.store.packs.require_new_sequence_check()
+            migrator.store.packs.require_current_services(pack)
         );
         archive_check?;
-        migrator.store.packs.require_new_sequence_check().await?;
+        migrator.store.packs.require_current_services(pack).await?;
         for (task, result) in tasks.into_iter().zip(results) {
             task.additions.upload |= result.is_err();
         }
@@ -250,13 +277,10 @@ impl<'a> Copier<'a> {
             tasks.retain(|task| !task.verifies_pack);
         }
         let mut copies = Vec::new();
-        if let Err(error) = self.verify_packs(&mut tasks, priority).await {
-            self.record_error(error);
-            // A new upload would fail for the same reason, so it is reported as failed without a request.
-            for mut task in tasks.extract_if(.., |task| task.verifies_pack) {
-                task.additions.upload = true;
-                copies.push((task, Vec::new()));
-            }
+        // A new upload would fail for the same reason, so it is reported as failed without a request.
+        for mut task in self.verify_packs(&mut tasks, priority).await {
+            task.additions.upload = true;
+            copies.push((task, Vec::new()));
         }
         let create_item = |task: CopyTask| {
             // A compaction frees more space than it takes.
@@ -358,12 +382,8 @@ impl<'a> Copier<'a> {
         let version = version.map_err(|error| self.record_error(error)).ok()?;
         let pack = migrator.store.packs.assign_service(pack, version);
         let is_only_copy = offsets.iter().any(|(index, _)| items[*index].task.uploads_only_copy);
-        let confirmation = match self.purpose {
-            Purpose::Demotion => Confirmation::Batched,
-            _ => Confirmation::Immediate,
-        };
         let result =
-            self.runner.uploader.start_upload(pack, builder, is_only_copy, confirmation).await;
+            self.runner.uploader.start_upload(pack, builder, is_only_copy, self.purpose).await;
         items.iter_mut().for_each(|item| item.data = None);
         drop((permits, self.copy_slot.lock().take()));
         let result = result.inspect_err(|_| upload_backoff.record_upload(false));

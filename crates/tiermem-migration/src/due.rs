@@ -16,17 +16,19 @@ use tiermem_placement::{Decision, Job, PACK_BYTES, Policy, Purpose, evaluate_gro
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::parts::{DUE_IMMEDIATELY, list_due_payloads};
 use tiermem_shard::{Command, Touch, query};
-use tiermem_storage::pack::CONFIRMATION_BATCH_LENGTH;
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::ArchiveOperation;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 
 use crate::attempt::{AttemptRunner, plan_batches};
-use crate::engine::{Engine, PAGE_LENGTH, STEP_GROUP_COUNT};
+use crate::engine::{Engine, PAGE_LENGTH, RETRY_DELAY, STEP_GROUP_COUNT};
 use crate::job_limits::{JobLimits, sum_estimated_bytes};
 
 /// The attempts of a shard that read or send a pack.
 const UPLOAD_CONCURRENCY: usize = 3;
-/// These also wait for the confirmation of their packs, or cut over after the previous one.
-const ATTEMPT_CONCURRENCY: usize = UPLOAD_CONCURRENCY + 3 * CONFIRMATION_BATCH_LENGTH;
+/// These also wait for the markers of their packs, or cut over after the previous one.
+const ATTEMPT_CONCURRENCY: usize = UPLOAD_CONCURRENCY + 24;
 const JOB_LIMITS: JobLimits = JobLimits { bytes: 64 * PACK_BYTES, job_count: 4096 };
 /// Above this size, jobs run in the order of their commits, which is that of their segments. Those then
 /// empty during a wave, and new commits reuse their files. In key order, they all empty at its end.
@@ -73,9 +75,23 @@ impl Demoter {
                 return Ok(report.run_after(delay));
             }
         }
+        let start_time = Instant::now();
         let is_complete = self.process_due_groups().await;
         self.has_upload_backlog.store(false, Ordering::Relaxed);
-        let (report, delay) = match is_complete? {
+        let is_complete = is_complete?;
+        // An outage may end at any time, but a full archive stays full.
+        let write_failure =
+            self.engine.store.packs.get_health().get_failure(ArchiveOperation::Write);
+        let is_archive_full = matches!(write_failure, Some(StorageError::Full(_)));
+        let pause = self.engine.upload_backoff.find_pause_since(start_time);
+        if let Some(pause) = pause.filter(|_| !is_complete && !is_archive_full) {
+            return Ok(TaskReport::paused(pause));
+        }
+        // The groups of a stalled attempt stay due, and each event would start a scan of them.
+        if self.engine.stored_packs.has_stalled_attempt() {
+            return Ok(TaskReport::paused(RETRY_DELAY));
+        }
+        let (report, delay) = match is_complete {
             true => (TaskReport::DONE, self.find_due_delay(None)?),
             false => self.assess_remaining_groups()?,
         };

@@ -13,9 +13,9 @@ use tiermem_placement::{Policy, Purpose};
 use tiermem_proto::{AgingTime, FileId, GroupKey, NodeId, Result};
 use tiermem_replica::{ReplicaHost, Shard};
 use tiermem_shard::{FileRecord, GroupRecord, ShardExtension, ShardRecord, query};
+use tiermem_storage::Tasks;
 use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::Budget;
-use tokio::time::Instant;
 
 use crate::attempt::Claims;
 use crate::expiring_set::ExpiringSet;
@@ -23,7 +23,9 @@ use crate::migrator::Migrator;
 use crate::queue::GroupQueue;
 use crate::rebuild::InactivityTimes;
 use crate::reconciler::TaskTrigger;
+use crate::stored_packs::StoredPacks;
 use crate::touches::Touches;
+use crate::upload_backoff::UploadBackoff;
 use crate::view::View;
 
 /// The period in which events start a task at most once.
@@ -41,27 +43,10 @@ const UPLOAD_CHANGE_CHARGE_BYTES: u64 = 128 << 10;
 const COMPACTION_CHANGE_CHARGE_BYTES: u64 = 16 << 10;
 /// A shard that has applied an entry within this time counts as busy.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
-const MAX_UPLOAD_BACKOFF: Duration = Duration::from_secs(8);
 /// Exceeds the first delays of a blocked repair, so that its retries reach every other member.
 const REFUSAL_TTL: Duration = Duration::from_secs(60);
 /// A holder repeats its request for the compaction of an erased segment several times within this time.
 const ERASED_SEGMENT_TTL: Duration = Duration::from_secs(60);
-
-/// Pauses automatic uploads after a failure, for twice as long after each further one.
-#[derive(Default)]
-pub(crate) struct UploadBackoff(Mutex<Option<(Instant, Duration)>>);
-
-impl UploadBackoff {
-    pub fn is_active(&self) -> bool {
-        self.0.lock().is_some_and(|(failure_time, delay)| failure_time.elapsed() < delay)
-    }
-
-    pub fn record_upload(&self, has_succeeded: bool) {
-        let mut state = self.0.lock();
-        let delay = state.map_or(TICK, |(_, delay)| (delay * 2).min(MAX_UPLOAD_BACKOFF));
-        *state = (!has_succeeded).then(|| (Instant::now(), delay));
-    }
-}
 
 /// What the [components](crate::components) of one led shard share during one term.
 pub(crate) struct Engine {
@@ -74,8 +59,9 @@ pub(crate) struct Engine {
     pub claims: Mutex<Claims>,
     pub touches: Touches,
     pub upload_backoff: UploadBackoff,
-    /// The latest PUT of a pack of this shard.
-    pub last_upload: tiermem_ownership::LastChange,
+    pub stored_packs: StoredPacks,
+    /// They end with the term.
+    pub tasks: Tasks,
     /// Touched groups that have payloads without a local copy, with the time of the touch.
     pub nvme_promotions: GroupQueue<AgingTime>,
     /// As `nvme_promotions`, for groups that no client waits for.
@@ -102,7 +88,7 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    pub fn new(migrator: Arc<Migrator>, shard: Arc<Shard>) -> Self {
+    pub fn new(migrator: Arc<Migrator>, shard: Arc<Shard>, tasks: Tasks) -> Self {
         let mut policy = Policy::new(&migrator.member.policy.get_config());
         let (trigger, mut last_inherited_epoch) = (migrator.reconciler.create_trigger(), u64::MAX);
         if let Ok(record) =
@@ -113,6 +99,7 @@ impl Engine {
         }
         Self {
             policy: Mutex::new(policy),
+            stored_packs: StoredPacks::new(&migrator.ownership),
             member: migrator.member.clone(),
             replicas: migrator.replicas.clone(),
             store: migrator.store.clone(),
@@ -121,7 +108,7 @@ impl Engine {
             claims: Mutex::default(),
             touches: Touches::new(&trigger),
             upload_backoff: UploadBackoff::default(),
-            last_upload: Default::default(),
+            tasks,
             nvme_promotions: GroupQueue::new(&trigger, Task::NvmePromotion),
             restorations: GroupQueue::new(&trigger, Task::Restoration),
             dram_promotions: GroupQueue::new(&trigger, Task::DramPromotion),

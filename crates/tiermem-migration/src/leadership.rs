@@ -28,7 +28,7 @@ impl Leadership {
     pub(crate) fn start(migrator: Arc<Migrator>, shard: Arc<Shard>) -> Arc<Self> {
         let tasks = migrator.member.tasks.create_child();
         tasks.spawn_background(tiermem_holder::run_locator(migrator.store.clone(), shard.clone()));
-        let engine = Arc::new(Engine::new(migrator, shard));
+        let engine = Arc::new(Engine::new(migrator, shard, tasks.clone()));
         let components = Arc::new(Components::new(engine.clone()));
         engine.migrator.reconciler.add_engine(&components, tasks.clone());
         Arc::new(Self { engine, components, tasks })

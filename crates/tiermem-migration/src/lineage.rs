@@ -58,9 +58,14 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
     replicas.register_owner_call(migrator, |migrator, shard, CheckPacks(packs)| async move {
         migrator.list_released_packs(&shard, packs).await
     });
-    replicas.register_owner_call(member, |member, shard, GetOldestAttempt| async move {
+    replicas.register_owner_call(migrator, |migrator, shard, GetOldestAttempt| async move {
         let rows = shard.take_linearizable_snapshot().await?.rows;
-        member.check_index(find_oldest_uploading_epoch(&rows))
+        let oldest_epoch = migrator.member.check_index(find_oldest_uploading_epoch(&rows))?;
+        // The caller is an erasure that may wait for this attempt.
+        if let (Some(epoch), Ok(leadership)) = (oldest_epoch, migrator.get_leadership(&shard)) {
+            leadership.engine.stored_packs.discard_stalled_packs(Epoch(epoch.0 + 1));
+        }
+        Ok(oldest_epoch)
     });
     replicas.register_owner_call(member, |member, shard, GetCounter| async move {
         let rows = shard.take_linearizable_snapshot().await?.rows;

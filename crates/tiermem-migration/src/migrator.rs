@@ -6,7 +6,9 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use tiermem_admission::StageTimes;
 use tiermem_backup::ArchiveAuthority;
-use tiermem_holder::{Compact, CompactForErasure, ListSegmentReferences, PayloadStore};
+use tiermem_holder::{
+    Compact, CompactForErasure, DiscardStalledPacks, ListSegmentReferences, PayloadStore,
+};
 use tiermem_member::Member;
 use tiermem_ownership::{ClaimManager, MarkMissingPacks, SweepForeignPacks};
 use tiermem_placement::Policy;
@@ -78,6 +80,15 @@ impl Migrator {
         self.member.calls.register(self, |migrator, call: ListSegmentReferences| async move {
             let shard = migrator.replicas.get_led_shard(call.shard)?;
             migrator.get_leadership(&shard)?.list_segment_references(call.node)
+        });
+        self.member.calls.register(self, |migrator, call: DiscardStalledPacks| async move {
+            let shard = migrator.replicas.get_led_shard(call.shard)?;
+            migrator
+                .get_leadership(&shard)?
+                .engine
+                .stored_packs
+                .discard_stalled_packs(call.end_epoch);
+            Ok(())
         });
         self.member.calls.register(self, |migrator, SweepForeignPacks(shard)| async move {
             migrator

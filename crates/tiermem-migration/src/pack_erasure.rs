@@ -243,6 +243,7 @@ impl PackEraser {
                 .member
                 .check_index(find_oldest_uploading_epoch(&self.engine.shard.take_snapshot().rows))
         };
+        self.engine.stored_packs.discard_stalled_packs(tiermem_proto::Epoch(last_epoch + 1));
         let mut ancestor_counters = BTreeMap::new();
         while find_oldest_epoch()?.is_some_and(|epoch| epoch.0 <= last_epoch)
             || migrator

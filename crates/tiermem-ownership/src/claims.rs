@@ -142,6 +142,7 @@ fn create_forget_error(refusal: ForgetRefusal) -> Error {
 }
 
 fn report_missing_claims(manager: &ClaimManager) -> ClaimError {
+    manager.lacks_claim.store(true, Ordering::Relaxed);
     let (packs, operation) = (&manager.store.packs, ArchiveOperation::Read);
     let _ = packs.record_blocked_request::<()>(operation, packs.create_missing_claim_error());
     packs.create_missing_claim_error().into()
@@ -154,14 +155,14 @@ async fn adopt_archive(manager: &ClaimManager) -> Result<(), ClaimError> {
         return Ok(());
     }
     crate::adoption::begin_adoption(manager).await?;
-    packs.register_services(manager.member.environment.archive_service_count).await?;
+    packs.register_services().await?;
     let ownership = get_ownership(manager);
     if let Some(id) = ownership.published_claim
         && ownership.lacks_current_claim(&packs.list_claims().await?)
     {
         packs.write_claim(id, describe_cluster(&manager.member.get_map())).await?;
     }
-    crate::sequence::adopt_sequence(manager).await
+    crate::markers::adopt_sequence(manager).await
 }
 
 impl ClaimKeeper {
@@ -294,6 +295,11 @@ impl ClaimKeeper {
                     .await?;
             }
             self.has_identified_service = true;
+        }
+        manager.lacks_claim.store(false, Ordering::Relaxed);
+        // No node writes before its confirmation. After a failure, the first write registers the services.
+        if !self.has_claim && !manager.store.packs.is_registered() {
+            let _ = manager.store.packs.check_and_register_services().await;
         }
         self.has_claim = true;
         Ok(())

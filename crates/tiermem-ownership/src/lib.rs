@@ -15,10 +15,10 @@ mod fingerprints;
 mod foreign_sweep;
 mod holds;
 mod loss_hold;
+mod markers;
 mod operator;
 mod pack_check;
 mod restart_hold;
-mod sequence;
 mod starts;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,10 +30,10 @@ use tiermem_control::{ArchiveCommand, ArchiveOwnership, Command, OwnershipComman
 use tiermem_holder::PayloadStore;
 use tiermem_member::Member;
 use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{Error, Result, ShardId};
+use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_replica::ReplicaHost;
 use tiermem_storage::StorageError;
-use tiermem_storage::pack::ArchiveOperation;
+use tiermem_storage::pack::{ArchiveOperation, SharedCheck};
 use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep};
 
@@ -41,7 +41,7 @@ use self::operator::describe_sharing;
 
 pub use self::adoption::MarkMissingPacks;
 pub use self::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, SweepForeignPacks, TAKEOVER_DELAY};
-pub use self::sequence::LastChange;
+pub use self::markers::{ArchiveChange, Urgency};
 
 /// How often the background tasks look at the cluster map.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -50,6 +50,8 @@ const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the serial requests of a call to a slow archive, and those of the call before it.
 const RESPONSIVE_LEADER_TIMEOUT: Duration = Duration::from_secs(300);
+/// The timeout for the probe of a node that should write a marker.
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an upload waits for the election of a control leader.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -96,7 +98,11 @@ pub struct ClaimManager {
     /// The cluster has started, and the shards of this node have not looked for missing packs yet.
     needs_pack_check: AtomicBool,
     keeper: tokio::sync::Mutex<claims::ClaimKeeper>,
-    sequence: sequence::SequenceState,
+    /// The callers of this boot share each request for the confirmation.
+    confirmation: SharedCheck,
+    /// This boot, as the control leader, has found no claim in the archive at its latest listing.
+    lacks_claim: AtomicBool,
+    markers: markers::MarkerState,
 }
 
 impl ClaimManager {
@@ -112,7 +118,9 @@ impl ClaimManager {
             has_compared_fingerprints: AtomicBool::new(false),
             first_deletion_time: OnceLock::new(),
             keeper: Default::default(),
-            sequence: Default::default(),
+            confirmation: Default::default(),
+            lacks_claim: AtomicBool::new(false),
+            markers: Default::default(),
         })
     }
 
@@ -123,18 +131,13 @@ impl ClaimManager {
         fingerprints::register_calls(&self.member, is_founding_boot);
         starts::register_calls(&self.member);
         install_deletion_validator(self);
-        sequence::start(self);
+        markers::start(self);
         tasks.spawn(adoption::run_adoption_checks(self.clone()));
         tasks.spawn(holds::run_holds(self.clone()));
         tasks.spawn(fingerprints::run_comparisons(self.clone()));
         tasks.spawn(claims::run_claim_maintenance(self.clone()));
         tasks.spawn(operator::run_warning_updates(self.clone()));
         tasks.spawn(run_first_confirmation(self.clone(), is_founding_boot));
-    }
-
-    /// Makes the present copies of the archive outdated within seconds.
-    pub fn record_archive_change(&self) {
-        self.sequence.last_change.record_change();
     }
 
     /// Whether a confirmation of the control leader has shown that the cluster is no copy.
@@ -195,25 +198,41 @@ async fn call_responsive_leader<C: PeerCall + Clone>(
     call: C,
     probe_timeout: Duration,
 ) -> Result<C::Reply> {
-    let (member, call) = (&manager.member, &call);
-    let send_call = |target| async move {
-        let wait_until_unresponsive = async {
-            loop {
-                sleep(PROBE_INTERVAL).await;
-                if fingerprints::probe_node(member, target, probe_timeout).await.is_err() {
-                    return;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            reply = member.call(target, call.clone(), RESPONSIVE_LEADER_TIMEOUT) => reply,
-            () = wait_until_unresponsive => {
-                Err(Error::unavailable(format!("node {target} is not responsive")))
+    let send_call = |target| {
+        call_responsive_node(
+            manager,
+            target,
+            call.clone(),
+            probe_timeout,
+            RESPONSIVE_LEADER_TIMEOUT,
+        )
+    };
+    manager.replicas.send_to_leader(ShardId::CONTROL, send_call).await
+}
+
+/// Calls `target`, and waits up to `call_timeout` while it answers each probe within `probe_timeout`.
+async fn call_responsive_node<C: PeerCall>(
+    manager: &ClaimManager,
+    target: NodeId,
+    call: C,
+    probe_timeout: Duration,
+    call_timeout: Duration,
+) -> Result<C::Reply> {
+    let wait_until_unresponsive = async {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if fingerprints::probe_node(&manager.member, target, probe_timeout).await.is_err() {
+                return;
             }
         }
     };
-    manager.replicas.send_to_leader(ShardId::CONTROL, send_call).await
+    tokio::select! {
+        biased;
+        reply = manager.member.call(target, call, call_timeout) => reply,
+        () = wait_until_unresponsive => {
+            Err(Error::unavailable(format!("node {target} is not responsive")))
+        }
+    }
 }
 
 /// Asks for the confirmation at the start, so that later uploads do not need the control group.
@@ -249,6 +268,11 @@ pub async fn authorize_upload(manager: &Arc<ClaimManager>) -> Result<(), Storage
 
 /// Succeeds once the control leader has confirmed the claim to this boot.
 pub async fn confirm_claim(manager: &Arc<ClaimManager>) -> Result<(), StorageError> {
+    let confirm = || async { Ok(wait_for_confirmation(manager).await?) };
+    Ok(manager.confirmation.run(Duration::MAX, confirm).await?)
+}
+
+async fn wait_for_confirmation(manager: &ClaimManager) -> Result<(), StorageError> {
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     while !manager.is_claim_confirmed.load(Ordering::Relaxed) {
         match request_confirmation(manager).await {

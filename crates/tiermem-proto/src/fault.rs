@@ -91,6 +91,10 @@ pub enum Bug {
     VersionResetAtUpgrade,
     /// The files of the Raft log are not synced.
     SkippedLogSync,
+    /// A pack accepts a sequence marker that its node has asked for before the PUT.
+    EarlierMarker,
+    /// An advance of the sequence markers covers the calls that arrive while it runs.
+    RunningAdvance,
     /// The deletion of a group subtracts too much from a counter.
     MiscountedDeletion,
     /// The deletion of a group panics.
@@ -101,7 +105,7 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 39] = [
+    pub const ALL: [(Self, &str); 41] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
@@ -141,6 +145,8 @@ impl Bug {
         (Self::LeakedCancelledCommit, "leaked-cancelled-commit"),
         (Self::VersionResetAtUpgrade, "version-reset-at-upgrade"),
         (Self::SkippedLogSync, "skipped-log-sync"),
+        (Self::EarlierMarker, "earlier-marker"),
+        (Self::RunningAdvance, "running-advance"),
     ];
 }
 

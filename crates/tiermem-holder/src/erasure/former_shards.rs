@@ -19,6 +19,7 @@ use tiermem_transport::{Lane, PeerCall};
 use tokio::time::{sleep, timeout};
 
 use super::POLL_INTERVAL;
+use super::attempts::discard_stalled_packs_during;
 use super::live_bytes::PAYLOAD_PAGE_LENGTH;
 use super::replicas::get_open_attempts;
 use super::trims::rewrite_trimmed_payloads;
@@ -103,9 +104,13 @@ async fn wait_for_shard_deletions(store: &PayloadStore, call: WaitForDeletions) 
     drop(take_collected_snapshot(store, &shard).await?);
     let get_attempts = || store.member.check_index(get_open_attempts(&shard.take_snapshot().rows));
     let end = get_attempts()?.end;
-    while get_attempts()?.start < end {
-        sleep(POLL_INTERVAL).await;
-    }
+    let wait = async {
+        while get_attempts()?.start < end {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    };
+    discard_stalled_packs_during(store, std::slice::from_ref(&shard), wait).await?;
     let range = store.member.check_index(query::get_shard(&shard.take_snapshot().rows))?.range;
     match range == call.range {
         true => Ok(()),

@@ -9,6 +9,7 @@
 //!   `reclaim` has deleted the file under the deletion rule.
 //! - A pass can be interrupted at any step. Only its end is recorded, so the next one repeats it.
 
+mod attempts;
 mod boundaries;
 mod deadline;
 mod exports;
@@ -39,6 +40,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::pins::HoldLimits;
 use crate::store::PayloadStore;
 
+pub use attempts::DiscardStalledPacks;
 pub use deadline::compute_max_erasure_pause;
 pub(crate) use deadline::{describe_overdue_erasures, track_urgency};
 pub use exports::ExportLease;

@@ -12,6 +12,7 @@ use tiermem_shard::{Command, query};
 use tiermem_storage::index::Keyspace;
 use tokio::time::sleep;
 
+use super::attempts::discard_stalled_packs_during;
 use super::{POLL_INTERVAL, wait_until_done};
 use crate::store::PayloadStore;
 
@@ -79,7 +80,8 @@ pub(super) async fn wait_for_collection(store: &PayloadStore) -> Result<()> {
         .await?;
     }
     // A migration may copy the payloads of a deleted range or trace until they are collected.
-    wait_for_progress(store, "ended its running migrations", get_open_attempts).await
+    let wait = wait_for_progress(store, "ended its running migrations", get_open_attempts);
+    discard_stalled_packs_during(store, &store.replicas.list_data_shards(), wait).await
 }
 
 /// The epochs from that of the oldest open attempt to the next one.

@@ -43,6 +43,9 @@ impl Backoff {
         start_time: Duration,
         now: Duration,
     ) -> Self {
+        if let Obstacle::Pause(delay) = obstacle {
+            return Self { obstacle, delay, end_time: now + delay };
+        }
         let delay = match previous.filter(|previous| previous.obstacle == obstacle) {
             Some(previous) if start_time < previous.end_time => return previous,
             Some(previous) if obstacle == Obstacle::Failure => {
@@ -184,7 +187,9 @@ impl<Shard: Copy + Ord> TaskQueue<Shard> {
             .obstacle
             .map(|obstacle| Backoff::advance(state.backoff, obstacle, start_time, now));
         state.earliest_start_time = match state.backoff {
-            Some(Backoff { obstacle: Obstacle::Failure, end_time, .. }) => end_time,
+            Some(Backoff {
+                obstacle: Obstacle::Failure | Obstacle::Pause(_), end_time, ..
+            }) => end_time,
             _ => find_period_end(now, task.get_coalescing_period()),
         };
         let due_times = [

@@ -152,6 +152,7 @@ impl Task {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Obstacle {
     Failure,
+    Pause(Duration),
     Blocked { fingerprint: u64 },
 }
 
@@ -169,6 +170,11 @@ impl TaskReport {
     /// The run has failed for a transient reason. The retry follows after 1 s, doubling up to 8 s,
     /// and no event causes an earlier one.
     pub const FAILED: Self = Self { obstacle: Some(Obstacle::Failure), ..Self::DONE };
+
+    /// As [`Self::FAILED`], for a task that knows the `delay` of its retry.
+    pub fn paused(delay: Duration) -> Self {
+        Self { obstacle: Some(Obstacle::Pause(delay)), ..Self::DONE }
+    }
 
     /// Work remains that may never succeed. `fingerprint` identifies that work and the conditions
     /// under which it failed. The retry follows after 1 s, doubling up to 5 minutes while the

@@ -7,6 +7,7 @@ use object_store::{Attribute, ObjectStoreExt, PutPayload, path::Path};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec;
 
+use super::client::ArchiveClient;
 use super::retry::{AttemptError, Progress, run_attempts};
 use super::{ArchiveOperation, PackStore};
 use crate::{Result, StorageError};
@@ -86,15 +87,28 @@ impl PackStore {
         path: &Path,
         send_request: impl Fn() -> F,
     ) -> Result<T> {
-        self.send_request_with_progress(operation, path, &Progress::default(), send_request).await
+        self.send_request_to(&self.client, operation, path, send_request).await
     }
 
-    /// As [`Self::send_claim_request`], for a `send_request` that records its `progress`.
+    /// As [`Self::send_claim_request`], for a `send_request` that uses `client`.
+    pub(super) async fn send_request_to<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        client: &ArchiveClient,
+        operation: ArchiveOperation,
+        path: &Path,
+        send_request: impl Fn() -> F,
+    ) -> Result<T> {
+        self.send_request_with_progress(client, operation, path, &Progress::default(), send_request)
+            .await
+    }
+
+    /// As [`Self::send_request_to`], for a `send_request` that records its `progress`.
     pub(super) async fn send_request_with_progress<
         T,
         F: Future<Output = object_store::Result<T>>,
     >(
         &self,
+        client: &ArchiveClient,
         operation: ArchiveOperation,
         path: &Path,
         progress: &Progress,
@@ -107,7 +121,7 @@ impl PackStore {
                 u64::from(matches!(operation, ArchiveOperation::Write | ArchiveOperation::List));
             send_request().map_err(AttemptError::from)
         };
-        let overlap = self.client.overlap_on_stall();
+        let overlap = client.overlap_on_stall();
         let description = || format!("{operation:?} {path}");
         run_attempts(&description, overlap, progress, start_attempt).await
     }

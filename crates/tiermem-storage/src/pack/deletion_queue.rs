@@ -116,7 +116,7 @@ impl PackStore {
         };
         let services = self.find_services(pack.get_service()).await?;
         let requests = try_join_all(Vec::from_iter(services.iter().copied().map(send_request)));
-        self.run_confirmed(ArchiveOperation::Delete, requests).await.map(drop)
+        self.run_confirmed(&services, ArchiveOperation::Delete, requests).await.map(drop)
     }
 }
 

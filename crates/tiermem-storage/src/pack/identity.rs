@@ -5,27 +5,28 @@
 //! proves no loss. So such a result counts only between two successful checks of these invariants:
 //! - Once a cluster has published a claim, the archive has that one, a later one, or one of a copy.
 //! - The archive has had the sequence markers that the node knows; see `sequence`.
-//! - If `services/count` says `N-ID`, then the N markers `services/N-ID/INDEX` exist. A node with a
-//!   new service writes one marker to each service, and then replaces `services/count` on all. A
-//!   marker is copied together with the packs of its service, so services can be merged.
+//! - The node lists all registered services; see `registration`.
+//!
+//! A service gets its own marker only after such a check. While every recorded marker belongs to a listed
+//! service, that marker alone therefore identifies it. The callers of a node share each check.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::{TryFutureExt, TryStreamExt};
-use object_store::{ObjectStoreExt, PutOptions, PutPayload, path::Path};
-use parking_lot::Mutex;
-use tiermem_proto::BootId;
-use tokio::time::Instant;
+use futures::future::try_join_all;
+use tiermem_admission::{Stage, begin_stage};
+use tiermem_proto::{BootId, PackId};
 
-use super::striped::{AllServices, ServiceIndex};
+use super::services::Service;
+use super::shared_check::{CheckError, CheckResult, NEW_CHECK, SharedCheck};
 use super::{ArchiveOperation, Claim, PackStore};
 use crate::{Result, StorageError};
 
 /// A request needs no check before it if one has succeeded this recently.
 pub(super) const MAX_CHECK_AGE: Duration = Duration::from_secs(1);
-/// The same for a batched upload, whose pack is deleted again if the check after it fails.
+/// For this long after a check of the whole archive, the checks of batched uploads cover only markers.
 const MAX_BATCHED_CHECK_AGE: Duration = Duration::from_secs(60);
+/// While a service lacks its marker, a node looks for it on the others once in this time.
+const FALLBACK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What the cluster map has recorded about the archive.
 #[derive(Default)]
@@ -40,25 +41,20 @@ pub struct ExpectedArchive {
     pub markers: super::SequenceMarkers,
 }
 
-/// What a node finds of the latest registration of the services. All 0 if there has only been one.
-#[derive(Default)]
-struct ServiceCounts {
-    /// The services over which the packs may be spread.
-    expected_count: usize,
-    /// Those of them whose marker is reachable.
-    found_count: usize,
-    /// The services of this node that have `services/count`.
-    registered_count: usize,
-}
-
 /// What a node expects of its archive.
 pub(super) struct ArchiveIdentity {
     get_expected: Box<dyn Fn() -> ExpectedArchive + Send + Sync>,
-    /// Separates the markers of nodes that list the services in different orders.
-    boot_id: BootId,
+    /// Separates the registrations of nodes that list the services in different orders.
+    pub boot_id: BootId,
     service_count: usize,
-    /// The end and the success of the latest check.
-    last_check: Mutex<Option<(Instant, bool)>>,
+}
+
+/// The checks that concern all services.
+#[derive(Default)]
+pub(super) struct ArchiveChecks {
+    whole: SharedCheck,
+    pub sequence: SharedCheck,
+    pub registration: SharedCheck,
 }
 
 impl PackStore {
@@ -69,8 +65,8 @@ impl PackStore {
         boot_id: BootId,
         get_expected: impl Fn() -> ExpectedArchive + Send + Sync + 'static,
     ) -> Self {
-        let (get_expected, last_check) = (Box::new(get_expected), Default::default());
-        self.identity = Some(ArchiveIdentity { get_expected, boot_id, service_count, last_check });
+        let get_expected = Box::new(get_expected);
+        self.identity = Some(ArchiveIdentity { get_expected, boot_id, service_count });
         self
     }
 
@@ -82,83 +78,156 @@ impl PackStore {
         self.identity.as_ref().map_or(0, |identity| identity.service_count)
     }
 
-    /// Runs `request`, which is part of `operation`, between two checks.
+    pub(super) fn list_services(&self) -> Vec<&Service> {
+        self.services.iter().collect()
+    }
+
+    /// Runs `request`, which is part of `operation` on `services`, between two checks of those.
     pub(super) async fn run_confirmed<T>(
         &self,
+        services: &[&Service],
         operation: ArchiveOperation,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        if !matches!(self.get_last_check(), Some((time, true)) if time.elapsed() < MAX_CHECK_AGE) {
-            self.check_identity(operation).await?;
-        }
+        self.check_identity_on(services, operation, MAX_CHECK_AGE).await?;
         let output = request.await?;
-        self.check_identity(operation).await?;
+        self.check_identity_on(services, operation, NEW_CHECK).await?;
         Ok(output)
     }
 
-    /// Passes on the `result` of a read, unless another archive has reported the object as absent.
-    pub(super) async fn confirm_absence<T>(&self, result: Result<T>) -> Result<T> {
+    /// Passes on the `result` of a read of `pack`, unless another archive has reported it as absent.
+    pub(super) async fn confirm_absence<T>(&self, pack: PackId, result: Result<T>) -> Result<T> {
         if matches!(result, Err(StorageError::NotFound(_))) {
-            Box::pin(self.check_identity(ArchiveOperation::Read)).await?;
+            let services = self.rank_known_services(pack);
+            Box::pin(self.check_identity_on(&services, ArchiveOperation::Read, NEW_CHECK)).await?;
         }
         result
     }
 
-    /// Runs the `upload` of a pack. The first check runs beside it, unless the previous one has failed.
-    pub(super) async fn start_confirmed_upload<T>(
-        &self,
-        path: &Path,
-        upload: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let check = self.check_identity(ArchiveOperation::Write);
-        if matches!(self.get_last_check(), Some((_, false))) {
-            return check.and_then(|()| upload).await;
-        }
-        match futures::join!(upload, check) {
-            // No erasure would find the pack in another archive. No cluster refers to it yet, so this
-            // deletion needs no validation.
-            (Ok(_), Err(error)) => self.client.delete(path).await.and(Err(error)),
-            (result, _) => result,
-        }
-    }
-
-    /// Whether a batched upload needs no check beside its PUT.
-    pub(super) fn has_recent_check(&self) -> bool {
-        matches!(self.get_last_check(), Some((time, true)) if time.elapsed() < MAX_BATCHED_CHECK_AGE)
-    }
-
-    /// The check after a batch of uploads, which have followed a whole check. The recorded markers
-    /// alone tell whether any service has been replaced since then.
-    pub(super) async fn recheck_identity(&self) -> Result<()> {
-        let has_markers = !self.get_recorded_markers().1.is_empty();
-        match has_markers && self.has_recent_check() && self.check_sequence().await.is_ok() {
-            true => Ok(()),
-            false => self.check_identity(ArchiveOperation::Write).await,
-        }
-    }
-
-    fn get_last_check(&self) -> Option<(Instant, bool)> {
-        *self.identity.as_ref()?.last_check.lock()
-    }
-
     /// Fails, and reports `operation` as failing, unless the archive is that of this cluster.
     pub async fn check_identity(&self, operation: ArchiveOperation) -> Result<()> {
-        let Some(identity) = &self.identity else { return Ok(()) };
-        let check = async {
-            let (claim, services, sequence) =
-                futures::join!(self.check_claim(), self.check_services(), self.check_sequence());
-            match (services?, claim?, sequence?) {
-                (true, (), ()) => Ok(()),
-                _ => match self.register_services(identity.service_count).await {
-                    // Only deletions make space in a full archive.
-                    Err(StorageError::Full(_)) if operation != ArchiveOperation::Write => Ok(()),
-                    result => result,
-                },
+        Ok(self.check_identity_on(&self.list_services(), operation, NEW_CHECK).await?)
+    }
+
+    /// Fails, and reports reads as failing, if a service that can have `pack` is an outdated copy. The
+    /// check starts after the call.
+    pub async fn require_current_services(&self, pack: PackId) -> Result<()> {
+        let result = self.check_markers_on(&self.rank_known_services(pack), NEW_CHECK).await;
+        Ok(self.report_check(ArchiveOperation::Read, result)?)
+    }
+
+    /// As [`Self::check_identity`], for `services`. A success from within `max_age` counts.
+    pub(super) async fn check_identity_on(
+        &self,
+        services: &[&Service],
+        operation: ArchiveOperation,
+        max_age: Duration,
+    ) -> CheckResult {
+        let _timer = (operation == ArchiveOperation::Write).then(|| begin_stage(Stage::Marker));
+        let result = async {
+            if services.len() < self.services.len() && self.has_own_markers(services) {
+                return self.check_markers_on(services, max_age).await;
+            }
+            self.check_whole_archive(max_age).await?;
+            match operation {
+                ArchiveOperation::Write => self.ensure_registration().await,
+                _ => Ok(()),
             }
         };
-        let result = check.await;
-        *identity.last_check.lock() = Some((Instant::now(), result.is_ok()));
-        result.or_else(|error| self.record_blocked_request(operation, error))
+        let result = result.await;
+        services.iter().for_each(|s| *s.markers.has_failed_check.lock() = result.is_err());
+        self.report_check(operation, result)
+    }
+
+    /// As [`Self::check_identity_on`], for a batched upload to `service`. After a check of the whole
+    /// archive, the recorded markers alone tell whether any service has been replaced.
+    pub(super) async fn recheck_identity(
+        &self,
+        service: &Service,
+        max_age: Duration,
+    ) -> CheckResult {
+        if !self.checks.whole.has_succeeded_within(MAX_BATCHED_CHECK_AGE)
+            || !self.is_registered()
+            || self.get_recorded_markers().1.is_empty()
+        {
+            return self.check_identity_on(&[service], ArchiveOperation::Write, max_age).await;
+        }
+        let _timer = begin_stage(Stage::Marker);
+        let result = self.check_markers_on(&[service], max_age).await;
+        *service.markers.has_failed_check.lock() = result.is_err();
+        self.report_check(ArchiveOperation::Write, result)
+    }
+
+    pub(super) fn report_check(
+        &self,
+        operation: ArchiveOperation,
+        result: CheckResult,
+    ) -> CheckResult {
+        if let Err(error) = &result {
+            let _ = self.record_blocked_request::<()>(operation, error.clone().into());
+        }
+        result
+    }
+
+    /// Whether each of `services` has a recorded marker, and no recorded marker may be on any service.
+    fn has_own_markers(&self, services: &[&Service]) -> bool {
+        let markers = self.get_recorded_markers().1;
+        markers.keys().all(|id| self.find_bound_service(*id).is_some())
+            && services.iter().all(|s| !self.select_bound_markers(s, &markers).is_empty())
+    }
+
+    /// Fails if one of `services` is an outdated copy. A success from within `max_age` counts.
+    pub(super) async fn check_markers_on(
+        &self,
+        services: &[&Service],
+        max_age: Duration,
+    ) -> CheckResult {
+        match services {
+            _ if self.services.len() == 1 || !self.has_own_markers(services) => {
+                self.checks.sequence.run(max_age, || self.check_all_markers()).await
+            }
+            services => {
+                let checks = services.iter().map(|&service| {
+                    service.markers.check.run(max_age, move || self.check_own_marker(service))
+                });
+                try_join_all(Vec::from_iter(checks)).await.map(drop)
+            }
+        }
+    }
+
+    async fn check_own_marker(&self, service: &Service) -> CheckResult {
+        let markers = self.select_bound_markers(service, &self.get_recorded_markers().1);
+        if markers.is_empty() {
+            return self.check_whole_archive(NEW_CHECK).await;
+        }
+        if self.has_bound_markers(service, &markers).await? {
+            return Ok(());
+        }
+        // An operator may have exchanged the volumes of two services, or merged this one into another.
+        let fallback = &service.markers.fallback_check;
+        let result = match fallback.find_error_within(FALLBACK_INTERVAL) {
+            Some(error) => Err(error),
+            None => fallback.run(NEW_CHECK, || self.check_whole_archive(NEW_CHECK)).await,
+        };
+        result.map_err(|error| CheckError::Failed(error.into()))
+    }
+
+    pub(super) async fn check_whole_archive(&self, max_age: Duration) -> CheckResult {
+        if self.identity.is_none() {
+            return Ok(());
+        }
+        let check = || async {
+            let (claim, sequence) = (self.check_claim(), self.check_all_markers());
+            // Each registered service has a marker, so their checks replace the listings of the registration.
+            let has_markers = self.has_own_markers(&self.list_services());
+            let (services, claim, sequence) =
+                futures::join!(self.check_services(has_markers), claim, sequence);
+            let results = [services, claim, sequence];
+            let failure =
+                results.iter().find(|result| matches!(result, Err(CheckError::Failed(_))));
+            failure.cloned().unwrap_or_else(|| results.into_iter().collect())
+        };
+        self.checks.whole.run(max_age, check).await
     }
 
     /// The error for an archive without any claim, after this cluster has published one.
@@ -176,7 +245,7 @@ impl PackStore {
         ))
     }
 
-    async fn check_claim(&self) -> Result<()> {
+    async fn check_claim(&self) -> CheckResult {
         let ExpectedArchive { claim: Some(id), outdated_claims, .. } = self.get_expected_archive()
         else {
             return Ok(());
@@ -189,159 +258,6 @@ impl PackStore {
         {
             return Ok(());
         }
-        Err(self.create_missing_claim_error())
-    }
-
-    fn format_service_path(&self, name: &str) -> Path {
-        format!("{}/services/{name}", self.cluster_id).into()
-    }
-
-    async fn count_services(&self) -> Result<ServiceCounts> {
-        let path = self.format_service_path("count");
-        let get = || self.client.store.get(&path).and_then(|response| response.bytes());
-        let body = match self.run_claim_request(ArchiveOperation::Read, &path, get).await {
-            Err(StorageError::NotFound(_)) => return Ok(ServiceCounts::default()),
-            body => body?,
-        };
-        let registration = String::from_utf8_lossy(&body);
-        let count = registration.split_once('-').and_then(|(count, _)| count.parse().ok());
-        let expected_count = count.ok_or_else(|| {
-            StorageError::Unavailable(format!("archive object {path} does not contain COUNT-ID"))
-        })?;
-        let [prefix, markers] = ["", &registration].map(|name| self.format_service_path(name));
-        let list = || self.client.store.list(Some(&prefix)).try_collect::<Vec<_>>();
-        let objects = self.run_claim_request(ArchiveOperation::List, &prefix, list).await?;
-        let paths = objects.iter().map(|object| &object.location);
-        let found_markers = paths.clone().filter(|listed| listed.prefix_matches(&markers));
-        Ok(ServiceCounts {
-            expected_count,
-            found_count: BTreeSet::from_iter(found_markers).len(),
-            registered_count: paths.filter(|listed| **listed == path).count(),
-        })
-    }
-
-    /// The recorded number of services, unless this node reaches the objects of all of them.
-    pub async fn find_unmet_service_count(&self) -> Result<Option<usize>> {
-        let ServiceCounts { expected_count, found_count, .. } = self.count_services().await?;
-        Ok((found_count < expected_count).then_some(expected_count))
-    }
-
-    /// Fails, and reports reads as failing, unless this node reaches the objects of all services.
-    pub async fn require_all_services(&self) -> Result<()> {
-        let result = self.check_services().await.map(drop);
-        result.or_else(|error| self.record_blocked_request(ArchiveOperation::Read, error))
-    }
-
-    /// Fails if a marker is missing. Returns `false` if this node has to register its services.
-    async fn check_services(&self) -> Result<bool> {
-        let Some(ArchiveIdentity { service_count: service_count @ 1.., .. }) = self.identity else {
-            return Ok(true);
-        };
-        let ServiceCounts { expected_count, found_count, registered_count } =
-            self.count_services().await?;
-        if found_count >= expected_count {
-            return Ok([expected_count, registered_count] == [service_count; 2]);
-        }
-        Err(StorageError::Unavailable(format!(
-            "the packs are spread over {expected_count} archive services, but --archive leads to \
-             {found_count} of them; list all, and mount their volumes. If one is lost for good, list \
-             an empty service in its place, and run `tiermem archive take-ownership`"
-        )))
-    }
-
-    /// Records the `service_count` services of this node as those of the cluster.
-    pub async fn register_services(&self, service_count: usize) -> Result<()> {
-        let Some(identity) = self.identity.as_ref().filter(|_| service_count > 1) else {
-            return Ok(());
-        };
-        let registration = format!("{service_count}-{}", identity.boot_id);
-        let mut objects = Vec::new();
-        for index in 0..service_count {
-            let mut options = PutOptions::default();
-            options.extensions.insert(ServiceIndex(index));
-            objects.push((format!("{registration}/{index}"), PutPayload::new(), options));
-        }
-        let mut options = PutOptions::default();
-        options.extensions.insert(AllServices);
-        objects.push(("count".to_owned(), registration.into(), options));
-        for (name, body, options) in objects {
-            let path = self.format_service_path(&name);
-            let put = || self.client.store.put_opts(&path, body.clone(), options.clone());
-            self.run_claim_request(ArchiveOperation::Write, &path, put).await?;
-        }
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use object_store::{ObjectStore, memory::InMemory};
-    use tiermem_proto::{Epoch, PackId, ShardId};
-
-    use super::super::{PackBuilder, stripe_stores};
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn node_needs_every_service_that_another_has_used() {
-        let stores = [(); 4].map(|()| Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
-        let cases: [(&[usize], bool); 7] = [
-            (&[0], true),
-            (&[0, 1], true),
-            (&[0], false),
-            (&[1, 0], true),
-            (&[0, 3], false),
-            (&[2, 1, 0], true),
-            (&[0, 1], false),
-        ];
-        check_service_lists(&stores, 0, &cases).await;
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn merged_services_are_accepted_and_can_be_extended() {
-        let stores = [(); 4].map(|()| Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
-        check_service_lists(&stores, 0, &[(&[0, 1], true)]).await;
-        for (index, source) in stores[..2].iter().enumerate() {
-            for object in source.list(None).try_collect::<Vec<_>>().await.unwrap() {
-                let body = source.get(&object.location).await.unwrap().bytes().await.unwrap();
-                stores[2].put(&object.location, body.into()).await.unwrap();
-            }
-            check_service_lists(&stores, 1, &[(&[2], index == 1)]).await;
-        }
-        check_service_lists(&stores, 2, &[(&[2, 3], true), (&[2], false)]).await;
-    }
-
-    /// Starts a node for each case, which has indexes of `stores` and the expected success.
-    async fn check_service_lists(
-        stores: &[Arc<dyn ObjectStore>],
-        first_ordinal: u8,
-        cases: &[(&[usize], bool)],
-    ) {
-        for (ordinal, &(indexes, expected)) in (first_ordinal..).zip(cases) {
-            let store = stripe_stores(indexes.iter().map(|index| stores[*index].clone()).collect());
-            let packs = PackStore::new(store, BootId::default()).with_identity(
-                indexes.len(),
-                BootId([ordinal; 16]),
-                ExpectedArchive::default,
-            );
-            packs.set_deletion_validator(|| Box::pin(async { Ok(()) }));
-            let pack = PackId {
-                shard: ShardId(1),
-                epoch: Epoch(1),
-                boot: BootId::default(),
-                ordinal: ordinal.into(),
-            };
-            let results = [
-                packs.upload(pack, PackBuilder::default()).await.is_ok(),
-                packs.list_packs(pack.shard).await.is_ok(),
-                packs.replace_with_tombstone(pack).await.is_ok(),
-                packs.delete(pack).await.is_ok(),
-                packs.fetch_size(pack).await.is_ok(),
-                packs.require_all_services().await.is_ok(),
-                matches!(packs.read_directory(pack).await, Err(StorageError::NotFound(_))),
-            ];
-            assert_eq!(results, [expected; 7], "indexes={indexes:?}");
-        }
+        Err(CheckError::Failed(self.create_missing_claim_error()))
     }
 }

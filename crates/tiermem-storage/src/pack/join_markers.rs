@@ -26,7 +26,7 @@ impl PackStore {
         let put = || self.client.store.put(&path, PutPayload::new());
         // The success of an empty PUT must not clear the health condition of a full archive.
         let request = self.send_claim_request(ArchiveOperation::Write, &path, put);
-        self.run_confirmed(ArchiveOperation::Read, request).await.map(drop)
+        self.run_confirmed(&self.list_services(), ArchiveOperation::Read, request).await.map(drop)
     }
 
     /// Deletes the join marker of `node_name`. An absent marker is not an error.

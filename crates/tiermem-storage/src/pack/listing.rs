@@ -79,7 +79,8 @@ impl PackStore {
             Ok(Vec::from_iter(packs))
         };
         let listings = try_join_all(Vec::from_iter(services.iter().copied().map(list_service)));
-        let mut packs = self.run_confirmed(ArchiveOperation::List, listings).await?.concat();
+        let mut packs =
+            self.run_confirmed(services, ArchiveOperation::List, listings).await?.concat();
         packs.sort_unstable();
         Ok(packs)
     }

@@ -14,7 +14,6 @@ mod backups;
 mod checksum_proof;
 mod claims;
 mod client;
-mod confirmation;
 mod connect;
 mod deletion_queue;
 mod format;
@@ -28,15 +27,18 @@ mod limiter;
 mod listing;
 mod precondition_probe;
 mod prefix_listing;
+mod registration;
 mod reply_check;
 mod retry;
 mod routing;
 #[cfg(test)]
 mod routing_tests;
 mod sequence;
+mod service_markers;
 mod service_selection;
 mod services;
 mod settings;
+mod shared_check;
 mod signing_time;
 mod single_flight;
 mod striped;
@@ -63,7 +65,6 @@ use tiermem_proto::{BootId, PACK_CONTENT_TYPE, PackId, api::ArchiveTraffic};
 pub use self::checksum_proof::{DamagedBody, MatchingChecksum};
 pub use self::claims::{Claim, ClaimExtension, format_claim_id, parse_claim_id};
 use self::client::{ArchiveClient, FetchedRange};
-pub use self::confirmation::{CONFIRMATION_BATCH_LENGTH, Confirmation};
 pub use self::connect::{
     PrivateService, ServiceHost, connect, connect_plain_service, connect_private,
     connect_with_variables, select_service_address,
@@ -80,12 +81,14 @@ pub use self::limiter::RequestClass;
 pub use self::listing::ListingScope;
 use self::retry::Progress;
 pub use self::sequence::{SequenceAdvance, SequenceMarkers, SequenceWriter};
+pub use self::service_markers::MarkerUpdate;
 pub use self::services::ArchiveServices;
 use self::services::{MAX_SUSPECT_LISTING_AGE, Service};
+pub use self::shared_check::{CheckError, SharedCheck};
 pub use self::tombstone::OpenRequests;
 use self::upload_body::UploadPacing;
 pub use self::upload_permits::UploadPermit;
-pub use self::verification::SentPack;
+pub use self::verification::{Confirmation, SentPack};
 pub use self::versions::run_sweep_deletions;
 use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
 use crate::scheduler::{Priority, Scheduler};
@@ -125,8 +128,7 @@ pub struct PackStore {
     identity: Option<identity::ArchiveIdentity>,
     /// The latest markers from the control leader, after their sequence number.
     received_markers: parking_lot::Mutex<(u64, SequenceMarkers)>,
-    last_sequence_check: tokio::sync::Mutex<Option<sequence::SharedCheck>>,
-    unconfirmed_packs: parking_lot::Mutex<Vec<confirmation::UnconfirmedPack>>,
+    checks: identity::ArchiveChecks,
 }
 
 impl PackStore {
@@ -155,8 +157,7 @@ impl PackStore {
             deletion_queue: DeletionQueue::default(),
             identity: None,
             received_markers: Default::default(),
-            last_sequence_check: Default::default(),
-            unconfirmed_packs: Default::default(),
+            checks: Default::default(),
             put_options: PutOptions {
                 mode: PutMode::Create,
                 attributes: [(Attribute::ContentType, PACK_CONTENT_TYPE)].into_iter().collect(),
@@ -224,11 +225,8 @@ impl PackStore {
             service.client.create(&path, body, &options, &footer).await
         });
         let put = put.inspect_ok(|_| open_requests.start_verification());
-        let has_own_check = confirmation == Confirmation::Immediate || !self.has_recent_check();
-        let has_matching_checksum = match has_own_check {
-            true => self.start_confirmed_upload(&path, put).await?,
-            false => put.await?,
-        };
+        let (has_matching_checksum, is_on_checked_service) =
+            self.run_checked_put(pack, confirmation, put).await?;
         Ok(SentPack {
             pack,
             size,
@@ -236,7 +234,8 @@ impl PackStore {
             confirmation,
             has_matching_checksum,
             requires_preconditions: true,
-            has_own_check,
+            is_on_checked_service,
+            inconclusive_count: 0,
             is_only_copy: false,
         })
     }

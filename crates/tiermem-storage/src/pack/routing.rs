@@ -93,7 +93,7 @@ impl PackStore {
             [service] => read(service).await,
             _ => Box::pin(self.search_services(pack, max_listing_age, read)).await,
         };
-        self.confirm_absence(result).await
+        self.confirm_absence(pack, result).await
     }
 
     async fn search_services<'a, T, F: Future<Output = Result<T>>>(

@@ -12,12 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStoreExt, PutOptions, path::Path};
-use tokio::time::Instant;
+use object_store::{ObjectStoreExt, path::Path};
 
-use super::identity::MAX_CHECK_AGE;
+use super::client::ArchiveClient;
 use super::retry::Progress;
-use super::striped::ServiceIndex;
+use super::services::Service;
+use super::shared_check::{CheckError, CheckResult, NEW_CHECK};
 use super::{ArchiveOperation, PackStore};
 use crate::{Result, StorageError};
 
@@ -29,20 +29,20 @@ pub type SequenceMarkers = BTreeMap<u64, Vec<u64>>;
 /// The number and the service index of a marker.
 type Marker = (u64, usize);
 
-/// The latest check of the markers that the callers of a node share.
-pub(super) struct SharedCheck {
-    start_time: Instant,
-    end_time: Instant,
-    result: Result<()>,
-}
-
-/// The markers that one process has written.
+/// The unbound markers that one process has written; see `service_markers`.
 #[derive(Default)]
 pub struct SequenceWriter {
     /// Its ID, and the number of its latest marker on each service.
     position: Option<(u64, Vec<u64>)>,
     /// Its IDs among the recorded markers.
     recorded_ids: BTreeSet<u64>,
+}
+
+impl SequenceWriter {
+    /// Whether its next advance takes a new ID.
+    pub fn is_new(&self) -> bool {
+        self.position.is_none()
+    }
 }
 
 /// The result of [`PackStore::advance_sequence`].
@@ -101,6 +101,7 @@ impl PackStore {
     /// Lists the markers of `writer_id` from `min_number` on, until `is_sufficient` accepts them.
     async fn list_markers(
         &self,
+        client: &ArchiveClient,
         writer_id: u64,
         min_number: u64,
         is_sufficient: impl Fn(&BTreeSet<Marker>) -> bool,
@@ -110,7 +111,7 @@ impl PackStore {
         let progress = Progress::default();
         let list = || async {
             let mut markers = BTreeSet::new();
-            let mut listing = self.client.store.list_with_offset(Some(&prefix), &offset);
+            let mut listing = client.store.list_with_offset(Some(&prefix), &offset);
             while let Some(object) = listing.try_next().await? {
                 progress.record();
                 markers.extend(parse_marker(&object.location));
@@ -121,49 +122,90 @@ impl PackStore {
             }
             Ok(markers)
         };
-        self.send_request_with_progress(ArchiveOperation::List, &prefix, &progress, list).await
+        self.send_request_with_progress(client, ArchiveOperation::List, &prefix, &progress, list)
+            .await
     }
 
-    async fn write_marker(&self, writer_id: u64, marker: Marker) -> Result<()> {
-        let (path, mut options) =
-            (self.format_marker_path(writer_id, marker), PutOptions::default());
-        options.extensions.insert(ServiceIndex(marker.1));
-        let put = || self.client.store.put_opts(&path, Default::default(), options.clone());
-        self.send_claim_request(ArchiveOperation::Write, &path, put).await.map(drop)
+    pub(super) async fn write_marker(
+        &self,
+        service: &Service,
+        writer_id: u64,
+        marker: Marker,
+    ) -> Result<()> {
+        let path = self.format_marker_path(writer_id, marker);
+        let put = || service.client.store.put(&path, Default::default());
+        self.send_request_to(&service.client, ArchiveOperation::Write, &path, put).await.map(drop)
     }
 
-    async fn delete_markers(&self, writer_id: u64, markers: BTreeSet<Marker>) -> Result<()> {
-        let delete_marker = |marker| async move {
-            let path = self.format_marker_path(writer_id, marker);
-            let delete = || self.client.store.delete(&path);
-            match self.send_claim_request(ArchiveOperation::Delete, &path, delete).await {
-                Err(StorageError::NotFound(_)) => Ok(()),
-                result => result,
+    pub(super) async fn delete_marker(
+        &self,
+        service: &Service,
+        writer_id: u64,
+        marker: Marker,
+    ) -> Result<()> {
+        let path = self.format_marker_path(writer_id, marker);
+        let delete = || service.client.store.delete(&path);
+        match self.send_request_to(&service.client, ArchiveOperation::Delete, &path, delete).await {
+            Err(StorageError::NotFound(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn delete_markers(&self, writer_id: u64, markers: Vec<(&Service, Marker)>) -> Result<()> {
+        let deletions = markers
+            .into_iter()
+            .map(|(service, marker)| self.delete_marker(service, writer_id, marker));
+        stream::iter(Vec::from_iter(deletions))
+            .buffer_unordered(DELETION_CONCURRENCY)
+            .try_collect()
+            .await
+    }
+
+    /// Whether `service` itself has had `markers`.
+    pub(super) async fn has_bound_markers(
+        &self,
+        service: &Service,
+        markers: &SequenceMarkers,
+    ) -> Result<bool> {
+        let client = &service.client;
+        for (&writer_id, numbers) in markers {
+            if let [number] = numbers[..] {
+                let path = self.format_marker_path(writer_id, (number, 0));
+                let get = || async { client.store.get(&path).await?.bytes().await };
+                match self.send_request_to(client, ArchiveOperation::Read, &path, get).await {
+                    // A proxy may answer every GET with one page.
+                    Ok(body) if body.is_empty() => continue,
+                    Ok(_) | Err(StorageError::NotFound(_)) => {}
+                    Err(error) => return Err(error),
+                }
             }
-        };
-        let deletions = stream::iter(markers).map(delete_marker);
-        deletions.buffer_unordered(DELETION_CONCURRENCY).try_collect().await
-    }
-
-    async fn has_markers(&self, writer_id: u64, numbers: &[u64]) -> Result<bool> {
-        if let [number] = *numbers {
-            let path = self.format_marker_path(writer_id, (number, 0));
-            let get = || async { self.client.store.get(&path).await?.bytes().await };
-            match self.send_claim_request(ArchiveOperation::Read, &path, get).await {
-                Err(StorageError::NotFound(_)) => {}
-                result => return result.map(|_| true),
+            if !self.has_listed_markers(client, writer_id, numbers).await? {
+                return Ok(false);
             }
         }
+        Ok(true)
+    }
+
+    async fn has_listed_markers(
+        &self,
+        client: &ArchiveClient,
+        writer_id: u64,
+        numbers: &[u64],
+    ) -> Result<bool> {
         let min_number = numbers.iter().copied().filter(|number| *number > 0).min().unwrap_or(0);
         let is_sufficient = |listed: &BTreeSet<Marker>| has_reached_numbers(listed, numbers);
+        let list = || self.list_markers(client, writer_id, min_number, is_sufficient);
         // A listing can miss the markers that are being replaced.
-        Ok(is_sufficient(&self.list_markers(writer_id, min_number, is_sufficient).await?)
-            || is_sufficient(&self.list_markers(writer_id, min_number, is_sufficient).await?))
+        Ok(is_sufficient(&list().await?) || is_sufficient(&list().await?))
     }
 
     /// Whether one listing proves all `required` pairs of a writer ID and its numbers. Separate requests
     /// could reach different copies of the archive.
-    async fn has_markers_in_one_listing(&self, required: &[(u64, Vec<u64>)]) -> Result<bool> {
+    async fn has_markers_in_one_listing(
+        &self,
+        client: &ArchiveClient,
+        required: &[(u64, Vec<u64>)],
+    ) -> Result<bool> {
         let Some(first_id) = required.iter().map(|(id, _)| *id).min() else { return Ok(true) };
         let first_numbers = required.iter().filter(|(id, _)| *id == first_id);
         let first_numbers = first_numbers.flat_map(|(_, numbers)| numbers).copied();
@@ -177,7 +219,7 @@ impl PackStore {
         let list = || async {
             let mut listed =
                 BTreeMap::from_iter(required.iter().map(|(id, _)| (*id, BTreeSet::new())));
-            let mut listing = self.client.store.list_with_offset(Some(&prefix), &offset);
+            let mut listing = client.store.list_with_offset(Some(&prefix), &offset);
             while !required.iter().all(|(id, numbers)| has_reached_numbers(&listed[id], numbers)) {
                 let Some(object) = listing.try_next().await? else { return Ok(false) };
                 progress.record();
@@ -189,34 +231,40 @@ impl PackStore {
             }
             Ok(true)
         };
-        self.send_request_with_progress(ArchiveOperation::List, &prefix, &progress, list).await
+        self.send_request_with_progress(client, ArchiveOperation::List, &prefix, &progress, list)
+            .await
     }
 
-    /// Fails unless one archive has the `written` markers of `writer_id` and, except in an adoption, the
-    /// recorded ones.
-    async fn confirm_markers(
+    /// Fails unless one listing through `client` shows the `written` markers and the `recorded` ones.
+    pub(super) async fn confirm_markers(
         &self,
-        writer_id: u64,
-        written: &BTreeSet<Marker>,
-        is_adoption: bool,
+        client: &ArchiveClient,
+        recorded: &SequenceMarkers,
+        written: &SequenceMarkers,
     ) -> Result<()> {
-        let mut numbers = vec![0; self.get_service_count().max(1)];
-        written.iter().for_each(|(number, index)| numbers[*index] = *number);
-        let recorded = self.get_recorded_markers().1.into_iter().filter(|_| !is_adoption);
-        let required = Vec::from_iter(recorded.chain([(writer_id, numbers)]));
+        let required = Vec::from_iter(recorded.clone().into_iter().chain(written.clone()));
         // A listing can miss the markers that are being replaced.
-        if self.has_markers_in_one_listing(&required).await?
-            || self.has_markers_in_one_listing(&required).await?
+        if self.has_markers_in_one_listing(client, &required).await?
+            || self.has_markers_in_one_listing(client, &required).await?
         {
             return Ok(());
         }
-        if !is_adoption {
-            self.check_sequence().await?;
+        for (writer_id, numbers) in recorded {
+            if !self.has_listed_markers(client, *writer_id, numbers).await? {
+                return Err(self.create_outdated_archive_error(*writer_id, numbers));
+            }
         }
         Err(StorageError::Unavailable(format!(
-            "the archive does not list the new markers {written:?} below sequence/{writer_id:016x}; \
-             its endpoint may lead to several copies"
+            "the archive does not list the new markers {written:x?}; its endpoint may lead to \
+             several copies"
         )))
+    }
+
+    fn create_outdated_archive_error(&self, writer_id: u64, numbers: &[u64]) -> StorageError {
+        self.create_wrong_archive_error(&format!(
+            "is empty or an outdated copy, without the markers {numbers:?} below \
+             sequence/{writer_id:016x}"
+        ))
     }
 
     /// Fails, and reports reads as failing, if the archive is an outdated copy.
@@ -225,47 +273,33 @@ impl PackStore {
         result.or_else(|error| self.record_blocked_request(ArchiveOperation::Read, error))
     }
 
-    /// As [`Self::require_sequence`], but all callers share the result of a check for `MAX_CHECK_AGE`
-    /// after its end. The requests therefore do not grow with the number of packs.
-    pub async fn require_recent_sequence_check(&self) -> Result<()> {
-        self.share_sequence_check(|check| check.end_time.elapsed() < MAX_CHECK_AGE).await
-    }
-
-    /// As [`Self::require_sequence`], but the callers that wait for a running check share the next one.
-    pub async fn require_new_sequence_check(&self) -> Result<()> {
-        let call_time = Instant::now();
-        self.share_sequence_check(|check| check.start_time > call_time).await
-    }
-
-    async fn share_sequence_check(&self, is_usable: impl Fn(&SharedCheck) -> bool) -> Result<()> {
-        let mut last_check = self.last_sequence_check.lock().await;
-        if let Some(check) = last_check.as_ref().filter(|check| is_usable(check)) {
-            return check.result.clone();
-        }
-        let start_time = Instant::now();
-        let result = self.require_sequence().await;
-        *last_check =
-            Some(SharedCheck { start_time, end_time: Instant::now(), result: result.clone() });
-        result
-    }
-
     /// Fails unless the archive has had the result of [`Self::get_recorded_markers`].
     pub async fn check_sequence(&self) -> Result<()> {
+        Ok(self.checks.sequence.run(NEW_CHECK, || self.check_all_markers()).await?)
+    }
+
+    /// As [`Self::check_sequence`], with requests that no other caller shares.
+    pub(super) async fn check_all_markers(&self) -> CheckResult {
         let check_writer = |(writer_id, numbers): (u64, Vec<u64>)| async move {
-            if self.has_markers(writer_id, &numbers).await? {
+            let markers = SequenceMarkers::from([(writer_id, numbers.clone())]);
+            if let Some(service) = self.find_bound_service(writer_id)
+                && self.has_bound_markers(service, &markers).await?
+            {
                 return Ok(());
             }
-            Err(self.create_wrong_archive_error(&format!(
-                "is empty or an outdated copy, without the markers {numbers:?} below \
-                 sequence/{writer_id:016x}"
-            )))
+            if self.services.len() > 1
+                && self.has_listed_markers(&self.client, writer_id, &numbers).await?
+            {
+                return Ok(());
+            }
+            Err(CheckError::Failed(self.create_outdated_archive_error(writer_id, &numbers)))
         };
         let checks = self.get_recorded_markers().1.into_iter().map(check_writer);
         try_join_all(Vec::from_iter(checks)).await.map(drop)
     }
 
-    /// Writes a marker to each service that is not full, and returns the markers that make all earlier
-    /// copies outdated. With `is_adoption`, the archive may lack the recorded markers.
+    /// Writes an unbound marker to each service that is not full, and returns the markers that make all
+    /// earlier copies outdated. Only cluster version 7 and adoptions need it. With `is_adoption`, the archive may lack the recorded markers.
     ///
     /// `writer` gets the random `new_id` at first, and after a failed or cancelled advance, whose markers
     /// may exist in any archive.
@@ -275,12 +309,13 @@ impl PackStore {
         new_id: u64,
         is_adoption: bool,
     ) -> Result<SequenceAdvance> {
-        let service_count = self.get_service_count().max(1);
+        let service_count = self.services.len();
         // An adopted archive may lack the earlier markers of `writer`.
         let position = writer.position.take().filter(|_| !is_adoption);
         let (id, mut numbers) = position.unwrap_or((new_id, vec![0; service_count]));
-        let puts =
-            (0..service_count).map(|index| self.write_marker(id, (numbers[index] + 1, index)));
+        let puts = self.services.iter().map(|service| {
+            self.write_marker(service, id, (numbers[service.index] + 1, service.index))
+        });
         let (mut written, mut refusal, mut result) = (BTreeSet::new(), None, Ok(()));
         for (index, put_result) in join_all(Vec::from_iter(puts)).await.into_iter().enumerate() {
             match put_result {
@@ -293,11 +328,17 @@ impl PackStore {
             }
         }
         if result.is_ok() {
-            result = self.confirm_markers(id, &written, is_adoption).await;
+            let mut written_numbers = vec![0; service_count];
+            written.iter().for_each(|(number, index)| written_numbers[*index] = *number);
+            let recorded = if is_adoption { [].into() } else { self.get_recorded_markers().1 };
+            result = self
+                .confirm_markers(&self.client, &recorded, &[(id, written_numbers)].into())
+                .await;
         }
         if let Err(error) = result {
             // A remaining marker is only garbage.
-            let _ = self.delete_markers(id, written).await;
+            let markers = written.into_iter().map(|marker| (&self.services[marker.1], marker));
+            let _ = self.delete_markers(id, markers.collect()).await;
             return Err(error);
         }
         // A full service keeps the marker that it has. That of another process has an unknown index.
@@ -320,15 +361,26 @@ impl PackStore {
 
     /// Deletes the markers of `writer_id` that its recorded `numbers` have made obsolete.
     pub async fn delete_markers_before(&self, writer_id: u64, numbers: &[u64]) -> Result<()> {
-        let mut markers = self.list_markers(writer_id, 0, |_| false).await?;
+        let services = match self.find_bound_service(writer_id) {
+            Some(service) => std::slice::from_ref(service),
+            None => &self.services,
+        };
+        let listings =
+            services.iter().map(|s| self.list_markers(&s.client, writer_id, 0, |_| false));
+        let listings = try_join_all(Vec::from_iter(listings)).await?;
         // An outdated copy may be the archive of another cluster.
-        if !has_reached_numbers(&markers, numbers) {
+        if !has_reached_numbers(&listings.iter().flatten().copied().collect(), numbers) {
             return Ok(());
         }
-        markers.retain(|(number, index)| {
+        let is_obsolete = |(number, index): &Marker| {
             numbers.get(*index).is_some_and(|recorded| *number < recorded.saturating_sub(1))
-        });
-        self.delete_markers(writer_id, markers).await
+        };
+        let mut obsolete = Vec::new();
+        for (service, markers) in services.iter().zip(listings) {
+            obsolete
+                .extend(markers.into_iter().filter(is_obsolete).map(|marker| (service, marker)));
+        }
+        self.delete_markers(writer_id, obsolete).await
     }
 }
 
@@ -342,8 +394,12 @@ mod tests {
     use object_store::{ObjectStore, memory::InMemory};
     use tiermem_proto::BootId;
 
-    use super::super::stripe_stores;
+    use super::super::ArchiveServices;
     use super::*;
+
+    fn name_services(stores: Vec<Arc<dyn ObjectStore>>) -> ArchiveServices {
+        ArchiveServices::new((0..).map(|index: u32| index.to_string()).zip(stores))
+    }
 
     /// A control leader that records each advance.
     struct Leader {
@@ -355,7 +411,7 @@ mod tests {
         /// It knows the recorded markers of `predecessor`.
         fn new(services: &[&Arc<InMemory>], predecessor: Option<&Self>) -> Self {
             let store =
-                stripe_stores(services.iter().map(|store| Arc::clone(store) as _).collect());
+                name_services(services.iter().map(|store| Arc::clone(store) as _).collect());
             let id = BootId::default();
             let packs =
                 PackStore::new(store, id).with_identity(services.len(), id, Default::default);
@@ -403,11 +459,11 @@ mod tests {
         let service = Arc::new(InMemory::new());
         let mut leader = Leader::new(&[&service], None);
         leader.advance_sequence(false).await.unwrap();
-        leader.packs.require_new_sequence_check().await.unwrap();
+        leader.packs.check_sequence().await.unwrap();
         for object in service.list(None).try_collect::<Vec<_>>().await.unwrap() {
             service.delete(&object.location).await.unwrap();
         }
-        leader.packs.require_new_sequence_check().await.unwrap_err();
+        leader.packs.check_sequence().await.unwrap_err();
     }
 
     #[tokio::test(start_paused = true)]
@@ -436,7 +492,11 @@ mod tests {
         let mut misdirected = Leader::new(&[&copy], Some(&leader));
         misdirected
             .packs
-            .write_marker(leader.writer.position.as_ref().unwrap().0, (3, 0))
+            .write_marker(
+                &misdirected.packs.services[0],
+                leader.writer.position.as_ref().unwrap().0,
+                (3, 0),
+            )
             .await
             .unwrap();
         misdirected.packs.check_sequence().await.unwrap_err();
@@ -457,7 +517,7 @@ mod tests {
             let (first, delay) = (Arc::new(InMemory::new()), Duration::from_millis(2));
             let config = ThrottleConfig { wait_put_per_call: delay, ..Default::default() };
             let second = Arc::new(ThrottledStore::new(InMemory::new(), config));
-            let (store, id) = (stripe_stores(vec![first.clone(), second]), BootId::default());
+            let (store, id) = (name_services(vec![first.clone(), second]), BootId::default());
             let packs = PackStore::new(store, id).with_identity(2, id, Default::default);
             let mut leader = Leader { packs, writer: SequenceWriter::default() };
             leader.advance_sequence(false).await.unwrap();

@@ -23,6 +23,7 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::client::ArchiveClient;
+use super::service_markers::MarkerState;
 use super::service_selection::UploadHistory;
 use super::single_flight::SingleFlight;
 use super::striped::{rank_services, stripe_stores};
@@ -69,6 +70,7 @@ impl ArchiveServices {
             client: Arc::new(client.for_service(store)),
             single_flight: Default::default(),
             load: Default::default(),
+            markers: Default::default(),
             held_ids: Default::default(),
             last_listing: Default::default(),
             registration_time: Default::default(),
@@ -108,6 +110,7 @@ pub(super) struct Service {
     pub client: Arc<ArchiveClient>,
     pub single_flight: SingleFlight,
     pub load: UploadHistory,
+    pub markers: MarkerState,
     held_ids: Mutex<HeldIds>,
     /// The end of the latest listing of its ID objects, and an error unless any has succeeded.
     last_listing: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,

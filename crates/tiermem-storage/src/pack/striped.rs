@@ -27,10 +27,6 @@ use super::retry::is_empty_object_error;
 /// them, so their latencies must not add up.
 const FAN_OUT_DELAY: Duration = Duration::from_millis(500);
 
-/// An extension of `PutOptions` that sends the object to every service.
-#[derive(Clone)]
-pub(super) struct AllServices;
-
 /// An extension of `PutOptions` that sends the object only to the service with this index.
 #[derive(Clone)]
 pub(super) struct ServiceIndex(pub usize);
@@ -85,7 +81,7 @@ impl ObjectStore for StripedStore {
         if let Some(&ServiceIndex(index)) = opts.extensions.get() {
             return self.0[index].put_opts(path, data, opts).await;
         }
-        if data.content_length() > 0 && opts.extensions.get::<AllServices>().is_none() {
+        if data.content_length() > 0 {
             return self.rank_stores(path)[0].put_opts(path, data, opts).await;
         }
         // A node with another list may have sent the pack of a tombstone to any service.

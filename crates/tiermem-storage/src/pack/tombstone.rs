@@ -110,7 +110,7 @@ impl PackStore {
         let services = self.find_services(pack.get_service()).await?;
         let puts = services.iter().map(|s| s.client.write_tombstone(&path, PutMode::Create));
         let puts = try_join_all(Vec::from_iter(puts));
-        self.run_confirmed(ArchiveOperation::Write, puts).await.map(drop)
+        self.run_confirmed(&services, ArchiveOperation::Write, puts).await.map(drop)
     }
 
     /// Returns the size of `pack`, which is 0 if it is absent or a tombstone.

@@ -1,14 +1,29 @@
 //! Verifies a new or stored pack as a whole.
 
 use bytes::Bytes;
+use std::time::Duration;
 use tiermem_proto::PackId;
 
 use super::format::{FOOTER_BYTES, Footer};
-use super::{ArchiveOperation, Confirmation, OpenRequests, PackStore, format_pack_path};
+use super::identity::MAX_CHECK_AGE;
+use super::shared_check::{CheckError, CheckResult, NEW_CHECK};
+use super::{ArchiveOperation, OpenRequests, PackStore, format_pack_path};
 use crate::scheduler::Priority;
 use crate::{Result, StorageError};
 
-/// A pack that the archive has accepted, and that is not verified yet.
+/// A pack has failed its verification after this many attempts at which its service has passed its own check.
+const MAX_INCONCLUSIVE_COUNT: u32 = 8;
+
+/// How the archive is checked for an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Confirmation {
+    /// With checks that start beside its requests.
+    Immediate,
+    /// As one upload of a wave, which share their checks for a second and mostly check only markers.
+    Batched,
+}
+
+/// A *stored* pack: the archive has accepted it, but it is not verified yet, and counts as no copy.
 pub struct SentPack {
     pub(super) pack: PackId,
     /// Its length in bytes.
@@ -19,8 +34,10 @@ pub struct SentPack {
     pub(super) has_matching_checksum: bool,
     /// Its verification fails if a service ignores `If-None-Match: *`.
     pub(super) requires_preconditions: bool,
-    /// The identity of the archive was checked beside its PUT.
-    pub has_own_check: bool,
+    /// Its service has passed a check beside or after its PUT.
+    pub(super) is_on_checked_service: bool,
+    /// The verifications that were unavailable although its service has passed its check.
+    pub(super) inconclusive_count: u32,
     /// A payload in it keeps no other copy, so it is read back even after a proof of its checksum.
     pub is_only_copy: bool,
 }
@@ -32,83 +49,155 @@ impl PackStore {
         self.fetch_verified_pack(pack, length, Priority::Scrub).await.map(drop)
     }
 
-    /// Confirms that the archive of this cluster has a new pack intact, and returns its size. The pack
-    /// is read back if it is an only copy, or without a proof that the archive has verified its checksum.
-    pub async fn verify_upload(&self, sent: SentPack, open_requests: &OpenRequests) -> Result<u64> {
-        let is_batched = sent.confirmation == Confirmation::Batched && self.has_other_uploads();
+    /// Runs the `put` of `pack` beside a check of its service, or after it if the previous one has failed.
+    /// Returns the output, and whether the check has succeeded. An unavailable check keeps the pack.
+    pub(super) async fn run_checked_put<T>(
+        &self,
+        pack: PackId,
+        confirmation: Confirmation,
+        put: impl Future<Output = Result<T>>,
+    ) -> Result<(T, bool)> {
+        let max_age = if confirmation == Confirmation::Batched { MAX_CHECK_AGE } else { NEW_CHECK };
+        let check = self.check_upload_service(pack, confirmation, max_age);
+        if *self.get_upload_service(pack).markers.has_failed_check.lock() {
+            check.await?;
+            return Ok((put.await?, true));
+        }
+        match futures::join!(put, check) {
+            (Ok(_), Err(CheckError::Failed(error))) => {
+                self.delete_stray_pack(pack).await.and(Err(error))
+            }
+            (output, check_result) => Ok((output?, check_result.is_ok())),
+        }
+    }
+
+    async fn check_upload_service(
+        &self,
+        pack: PackId,
+        confirmation: Confirmation,
+        max_age: Duration,
+    ) -> CheckResult {
+        let service = self.get_upload_service(pack);
+        match confirmation {
+            Confirmation::Batched => self.recheck_identity(service, max_age).await,
+            Confirmation::Immediate => {
+                self.check_identity_on(&[service], ArchiveOperation::Write, max_age).await
+            }
+        }
+    }
+
+    /// No erasure would find `pack` in another archive. No cluster refers to it yet, so this deletion
+    /// needs no validation.
+    async fn delete_stray_pack(&self, pack: PackId) -> Result<()> {
+        self.get_upload_service(pack).client.delete(&format_pack_path(self.cluster_id, pack)).await
+    }
+
+    /// As [`Self::try_verify_upload`], for a caller that does not repeat it.
+    pub async fn verify_upload(
+        &self,
+        mut sent: SentPack,
+        open_requests: &OpenRequests,
+    ) -> Result<u64> {
+        let result = self.try_verify_upload(&mut sent, open_requests).await;
+        if matches!(result, Err(CheckError::Unavailable(_))) && !sent.is_on_checked_service {
+            self.delete_stray_pack(sent.pack).await?;
+        }
+        Ok(result.map(|()| sent.size)?)
+    }
+
+    /// Confirms that the archive of this cluster has a new pack intact. The pack is read back if it is an
+    /// only copy, or without a proof that the archive has verified its checksum.
+    ///
+    /// After [`CheckError::Unavailable`], the caller repeats the call or calls [`Self::abandon_upload`].
+    pub async fn try_verify_upload(
+        &self,
+        sent: &mut SentPack,
+        open_requests: &OpenRequests,
+    ) -> Result<(), CheckError> {
+        let (pack, service) = (sent.pack, self.get_upload_service(sent.pack));
+        let mut has_passed_check = false;
+        let result = async {
+            // A service that fails its checks gets no further download.
+            if !sent.is_on_checked_service || *service.markers.has_failed_check.lock() {
+                self.check_upload_service(pack, sent.confirmation, NEW_CHECK).await?;
+            }
+            let check_archive = async {
+                self.check_upload_service(pack, sent.confirmation, NEW_CHECK).await?;
+                has_passed_check = true;
+                // The probe must leave no object in another archive.
+                if sent.requires_preconditions {
+                    self.require_preconditions(pack).await?;
+                }
+                CheckResult::Ok(())
+            };
+            let (pack_result, archive_result) =
+                futures::join!(self.compare_pack(sent), check_archive);
+            archive_result.and(pack_result)?;
+            if sent.is_only_copy {
+                // A retry of the read-back may have reached another archive than the check beside it.
+                let result = self.check_markers_on(&[service], NEW_CHECK).await;
+                self.report_check(ArchiveOperation::Write, result)?;
+            }
+            Ok(())
+        };
+        let result = result.await;
+        sent.is_on_checked_service |= has_passed_check;
+        sent.inconclusive_count += u32::from(has_passed_check);
+        match result {
+            Ok(()) => open_requests.finish_verification(),
+            Err(CheckError::Failed(_)) if !has_passed_check => {
+                self.delete_stray_pack(pack).await.unwrap_or(())
+            }
+            Err(CheckError::Unavailable(error))
+                if sent.inconclusive_count >= MAX_INCONCLUSIVE_COUNT =>
+            {
+                return Err(CheckError::Failed(error));
+            }
+            Err(_) => {}
+        }
+        result
+    }
+
+    /// Ends an upload that will not be verified. The pack must not stay in another archive.
+    pub async fn abandon_upload(&self, sent: SentPack) {
+        if !sent.is_on_checked_service
+            && self
+                .check_upload_service(sent.pack, Confirmation::Immediate, NEW_CHECK)
+                .await
+                .is_err()
+        {
+            let _ = self.delete_stray_pack(sent.pack).await;
+        }
+    }
+
+    async fn compare_pack(&self, sent: &SentPack) -> CheckResult {
         let is_intact = !sent.is_only_copy
             && sent.has_matching_checksum
             && self.verifies_checksums(sent.pack).await;
-        let check_pack = async {
-            match (is_intact, is_batched) {
-                (false, _) => self.compare_pack(&sent).await,
-                (true, false) => self.compare_size(&sent, self.fetch_size(sent.pack).await),
-                (true, true) => Ok(()),
+        let difference = if is_intact {
+            let describe_size = |size| format!("it has {size} bytes, expected {}", sent.size);
+            self.fetch_size(sent.pack)
+                .await
+                .map(|size| (size != sent.size).then(|| describe_size(size)))
+        } else {
+            let data = self.fetch_verified_pack(sent.pack, sent.size, Priority::Repair).await;
+            data.map(|data| (!data.ends_with(&sent.footer)).then(|| "it has another footer".into()))
+        };
+        let (cause, is_conclusive) = match difference {
+            Ok(None) => return Ok(()),
+            Ok(Some(cause)) => (cause, true),
+            Err(error @ (StorageError::NotFound(_) | StorageError::Corrupt(_))) => {
+                (error.to_string(), true)
             }
+            Err(error) => (error.to_string(), false),
         };
-        // The probe must leave no object in another archive.
-        let check_archive = async {
-            self.confirm_archive(&sent, is_batched).await?;
-            if sent.requires_preconditions {
-                self.require_preconditions(sent.pack).await
-            } else {
-                Ok(())
-            }
-        };
-        let (pack_result, archive_result) = futures::join!(check_pack, check_archive);
-        archive_result.and(pack_result)?;
-        if sent.is_only_copy {
-            // A retry of the read-back may have reached another archive than the check beside it.
-            self.require_new_sequence_check().await?;
-        }
-        open_requests.finish_verification();
-        Ok(sent.size)
-    }
-
-    /// Replaces [`Self::verify_upload`] for an upload that has failed after its PUT. The pack must not
-    /// stay in another archive.
-    pub async fn abandon_upload(&self, sent: SentPack) {
-        if !sent.has_own_check {
-            let _ = self.confirm_archive(&sent, false).await;
-        }
-    }
-
-    async fn confirm_archive(&self, sent: &SentPack, is_batched: bool) -> Result<()> {
-        let result = match is_batched {
-            true => self.confirm_in_batch(sent.pack).await.map(Some),
-            false => self.check_identity(ArchiveOperation::Write).await.map(|()| None),
-        };
-        if result.is_err() && !sent.has_own_check {
-            // No erasure would find the pack in another archive, and no cluster refers to it yet.
-            self.client.delete(&format_pack_path(self.cluster_id, sent.pack)).await?;
-        }
-        result?.map_or(Ok(()), |listed_size| self.compare_size(sent, Ok(listed_size)))
-    }
-
-    fn compare_size(&self, sent: &SentPack, stored_size: Result<u64>) -> Result<()> {
-        let cause = match stored_size {
-            Ok(size) if size == sent.size => return Ok(()),
-            Ok(size) => format!("it has {size} bytes, expected {}", sent.size),
-            Err(error) => error.to_string(),
-        };
-        self.fail_upload(sent.pack, &cause)
-    }
-
-    async fn compare_pack(&self, sent: &SentPack) -> Result<()> {
-        let cause = match self.fetch_verified_pack(sent.pack, sent.size, Priority::Repair).await {
-            Ok(data) if data.ends_with(&sent.footer) => return Ok(()),
-            Ok(_) => "it has another footer".to_owned(),
-            Err(error) => error.to_string(),
-        };
-        self.fail_upload(sent.pack, &cause)
-    }
-
-    fn fail_upload(&self, pack: PackId, cause: &str) -> Result<()> {
-        let path = format_pack_path(self.cluster_id, pack);
+        let path = format_pack_path(self.cluster_id, sent.pack);
         let message =
             format!("the archive has accepted pack {path}, but does not return it: {cause}");
-        tracing::warn!(message, "cannot upload a pack");
-        self.record_blocked_request(ArchiveOperation::Write, StorageError::Unavailable(message))
+        tracing::warn!(message, "cannot verify a pack");
+        let error = StorageError::Unavailable(message);
+        let error = if is_conclusive { CheckError::Failed(error) } else { error.into() };
+        self.report_check(ArchiveOperation::Write, Err(error))
     }
 
     async fn fetch_verified_pack(

@@ -17,6 +17,7 @@ use tiermem_storage::pack::format_pack_path;
 
 use super::archive_audit::{list_backup_objects, list_fenced_uploads};
 use super::attachment_audit::AttachmentAudit;
+use super::marker_audit::MarkerAudit;
 use super::zone_audit::ZoneAudit;
 use super::{Cluster, Machine};
 
@@ -31,6 +32,7 @@ pub(super) struct Auditor {
     attached_ids: BTreeMap<ShardId, BTreeSet<PayloadId>>,
     pub attachments: AttachmentAudit,
     zones: ZoneAudit,
+    pub markers: Option<MarkerAudit>,
     /// The term of each applied index that has been seen, by the accepted losses before it.
     terms: BTreeMap<(ShardId, u64, u64), u64>,
     /// The copies whose bytes have been verified since the last deletion or disk fault.
@@ -172,6 +174,13 @@ impl Auditor {
     fn audit(&mut self, cluster: &Cluster) -> Result<()> {
         let machines = cluster.list_machines();
         let mut shards = self.observe_replicas(cluster, &machines)?;
+        if let Some(markers) = self.markers.as_mut().filter(|_| !self.is_loss_accepted) {
+            markers.observe_maps(&machines);
+            let payloads = shards.iter().flat_map(|shard| &self.newest[shard].1);
+            for pack in payloads.flat_map(|(_, p)| &p.locations).filter_map(Location::pack) {
+                markers.check_pack(cluster, pack)?;
+            }
+        }
         let disk_deletions = machines.iter().map(|m| m.get_storage().disk.count_removals());
         let deletion_count = cluster.archive.count_deletions() + disk_deletions.sum::<u64>();
         let has_deletions = deletion_count != self.deletion_count && !self.ignores_deletions;

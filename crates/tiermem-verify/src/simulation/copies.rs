@@ -77,6 +77,8 @@ impl Cluster {
         (copy.archive, copy.start_time) = (self.archive.clone(), self.start_time.clone());
         copy.source = Some((Arc::downgrade(self), kind));
         *copy.auditor.get_mut() = Auditor::clone(&self.auditor.lock());
+        // The copy may have older maps, and packs that only the markers of its original have followed.
+        copy.auditor.get_mut().markers = None;
         let start_time = *self.start_time.get().expect("the original has started");
         for source in self.list_machines() {
             let machine = Machine::new(source.index, self.capture_image(source.index), start_time);

@@ -22,6 +22,7 @@ mod disk_stalls;
 mod gateway;
 mod log_audit;
 mod machine;
+mod marker_audit;
 mod nemesis;
 mod network;
 mod overrides;

@@ -156,6 +156,7 @@ async fn run_workload(
     shape: RunShape,
 ) -> Result<RunSummary> {
     tracing::info!(?shape, "starting the workload");
+    cluster.enable_marker_audit();
     let mut disaster = None;
     if has_disaster(cluster.options.seed) {
         cluster.create_backup().await?;

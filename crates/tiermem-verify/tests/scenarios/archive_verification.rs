@@ -2,6 +2,7 @@
 
 mod missing_markers;
 mod read_backs;
+mod stored_packs;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -337,9 +338,12 @@ fn outdated_copy_of_a_service_takes_no_pack_while_another_is_full() -> Result<()
             scenario.write_turns().await?;
             sleep_seconds(10).await;
             let outdated_volume = scenario.cluster.archive.objects().fork();
-            // The attempts record markers on the first service.
-            let result = move_to_free_service(scenario, 0).await;
-            ensure!(result.is_err(), "the move needed no marker on the full service");
+            move_to_free_service(scenario, 0).await?;
+            // The audit requires the pack, which is no input of the check.
+            for path in scenario.list_referenced_packs().into_iter().map(Into::into) {
+                let data = scenario.cluster.archive.objects().get(&path).await?.bytes().await?;
+                outdated_volume.put(&path, data.into()).await?;
+            }
             let volume = scenario.cluster.archive.objects().fork();
             if restarts_nodes {
                 scenario.cluster.power_off_all();

@@ -237,6 +237,16 @@ fn random_runs_catch_version_reset_at_upgrade() -> Result<()> {
 }
 
 #[test]
+fn random_runs_catch_earlier_marker() -> Result<()> {
+    check_seeds(Bug::EarlierMarker, "no recorded marker has followed")
+}
+
+#[test]
+fn random_runs_catch_running_advance() -> Result<()> {
+    check_seeds(Bug::RunningAdvance, "no recorded marker has followed")
+}
+
+#[test]
 fn random_runs_catch_skipped_log_sync() -> Result<()> {
     check_seeds(Bug::SkippedLogSync, "the real log has")
 }

@@ -1,4 +1,4 @@
-//! Without a recorded sequence marker on every service, no payload loses its last local copy.
+//! Without a recorded sequence marker on the service of its pack, no payload loses its last local copy.
 
 use super::*;
 
@@ -16,14 +16,14 @@ async fn stop_control_group(scenario: &Scenario) -> Result<()> {
 }
 
 #[test]
-fn lost_call_that_records_markers_delays_a_move_only_briefly() -> Result<()> {
-    check_move_after_lost_call("RecordMarkers")
+fn lost_call_that_writes_markers_delays_a_move_only_briefly() -> Result<()> {
+    check_move_after_lost_call("WriteMarkers")
 }
 
 /// ARCHIVE-41
 #[test]
 fn lost_call_that_asks_for_markers_delays_a_move_only_briefly() -> Result<()> {
-    check_move_after_lost_call("AdvanceMarkers")
+    check_move_after_lost_call("RequestMarkers")
 }
 
 fn check_move_after_lost_call(call_name: &'static str) -> Result<()> {
@@ -127,6 +127,7 @@ fn group_keeps_its_local_copies_if_its_service_refuses_the_marker() -> Result<()
             }
             sleep_seconds(30).await;
             write_warm_group(scenario, 1).await?;
+            let warm_pack = scenario.list_referenced_packs().pop_first().context("no pack")?;
             let object_counts =
                 Vec::from_iter(services.iter().map(|service| service.list_objects().len()));
             scenario.write_turn(0).await?;
@@ -136,13 +137,22 @@ fn group_keeps_its_local_copies_if_its_service_refuses_the_marker() -> Result<()
             };
             wait_until("the pack exists", 30, async || find_service().is_some()).await?;
             let service = find_service().context("no service has the pack")?;
-            service.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
+            // A new pack would avoid a single full service.
+            let set_full = |is_full| {
+                let faults = ArchiveFaults { is_full, ..Default::default() };
+                services.iter().for_each(|service| service.set_faults(faults));
+            };
+            set_full(true);
             sleep_seconds(30).await;
             check_refused_demotion(scenario, 0, "507").await?;
             let holders = scenario.list_holders(0);
             ensure!(holders.len() >= 3, "holders={holders:?}");
-            check_refused_demotion(scenario, 1, "507").await.context("the warm group")?;
-            service.set_faults(ArchiveFaults::default());
+            if service.objects().head(&warm_pack.into()).await.is_ok() {
+                check_refused_demotion(scenario, 1, "507").await.context("the warm group")?;
+            } else {
+                scenario.move_group(1, Tier::Archive).await.context("its service has a marker")?;
+            }
+            set_full(false);
             scenario.move_group(1, Tier::Archive).await?;
             scenario.read(1).await?;
             scenario.delete_group(1).await?;
