@@ -63,6 +63,19 @@ The routing alone, without the limiter and with markers on all services. It is o
 The routing ends the storm of GETs. It does nothing for the wave by itself, because markers and identity checks were nearly all of its requests.
 
 The simulation of 51 nodes and 16 services (`--test archive_scale`) shows the same: with the routing alone, a pack cost 86 requests, a deleted pack 192, and one stalled service delayed every group.
+With the limiter and the markers of each service too, its scenarios assert these bounds. The figures are of seed 0.
+
+| 51 simulated nodes, 16 services | Routing alone | All changes | Bound |
+|---|---|---|---|
+| Requests for each pack, without the latency probes that an idle node sends too | 83 | 7.3 | 9 |
+| The same while a service takes no write, or is stalled; first column with the probes | 478, 904 | 7.5, 8.1 | 12 |
+| Share of the groups that such a service delays | 100% | 3%, 4% | 2/16 |
+| End of the wave after its return | 14 s | 3 s | 10 s |
+| Sent over live bytes | 1.14, 1.23 | 1.01 | 1.05 |
+| Requests for each deleted pack | 192 | 5.9 | 8 |
+
+Three further seeds gave 7.2 to 8.1 requests, and 2% to 9% of delayed groups, so the first bounds of 8 and 1/16 were inside the spread.
+Of the 7.3, 1.6 are the ID object and the precondition probe, which precede the first pack of a node on each service.
 
 ## Cost on 300 nodes and 64 services
 
@@ -82,5 +95,7 @@ None of this sends a request to the control group or to a peer.
 ## What remains
 
 - A listing that must prove completeness waits for every service: the scrub, an erasure, the first backup of a leader and a backup of the cluster map.
+- Each batch of deletions needs a listing of the claims on all services, so none is deleted while one answers nothing. A service that only takes no write holds the deletions of a shard
+  until its DELETE times out, for up to 60 s. Its packs then go last.
 - Join markers and abort markers are still written to all services. They are rare, and a merge must keep them.
 - The chaos run has one bundled service, so only the simulation combines several with the other faults.

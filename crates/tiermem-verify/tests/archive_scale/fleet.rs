@@ -38,6 +38,7 @@ const GROUP_NAME: &str = "files";
 
 /// The requests of one phase.
 pub struct Traffic {
+    pub duration: Duration,
     pub by_service: Vec<RequestCounts>,
     pub total: RequestCounts,
     /// The peer calls that the control leader has received, by their name.
@@ -63,6 +64,7 @@ pub struct Fleet {
     clients: Mutex<BTreeMap<ShardId, Arc<SimulatedClient>>>,
     /// The indexes of the groups that exist.
     pub groups: Mutex<Range<usize>>,
+    phase_start_time: Mutex<Instant>,
 }
 
 /// The options of a cluster with one shard for each node, and without DRAM or backups.
@@ -113,7 +115,8 @@ pub fn generate_value(index: usize) -> Bytes {
 
 impl Fleet {
     pub fn new(cluster: Arc<Cluster>, groups: Range<usize>) -> Self {
-        Self { cluster, clients: Mutex::default(), groups: groups.into() }
+        let phase_start_time = Instant::now().into();
+        Self { cluster, clients: Mutex::default(), groups: groups.into(), phase_start_time }
     }
 
     pub fn get_batch_length(&self) -> usize {
@@ -257,7 +260,9 @@ impl Fleet {
             total.count_all(),
             self.count_packs()
         );
-        Traffic { by_service, total, control_calls }
+        let duration =
+            std::mem::replace(&mut *self.phase_start_time.lock(), Instant::now()).elapsed();
+        Traffic { duration, by_service, total, control_calls }
     }
 }
 

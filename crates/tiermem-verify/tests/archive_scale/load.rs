@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tiermem_verify::simulation::{ClusterOptions, Method, Stall, Subject};
+use tiermem_verify::simulation::{
+    ArchiveFaults, ClusterOptions, Method, SimulatedArchive, Stall, Subject,
+};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::fleet::{Fleet, GROUP_BYTES, Traffic, WARM_IDLE_TIME, create_options, run_fleet};
@@ -11,6 +13,7 @@ use crate::fleet::{Fleet, GROUP_BYTES, Traffic, WARM_IDLE_TIME, create_options, 
 const NODE_COUNT: usize = 51;
 const ZONE_COUNT: usize = 3;
 const SERVICE_COUNT: usize = 16;
+const FAULTY_INDEX: usize = 3;
 const FAULT_DURATION: Duration = Duration::from_secs(25);
 /// One for each 5 s of a fault.
 const BATCH_COUNT: usize = 5;
@@ -35,6 +38,17 @@ fn check_routing(traffic: &Traffic) -> Result<()> {
     Ok(())
 }
 
+fn check_wave_requests(wave: &Traffic, pack_count: u64, max_requests_per_pack: f64) -> Result<()> {
+    check_routing(wave)?;
+    // A GET of a pack is its read-back, or a latency probe, which an idle node sends too.
+    let probe_count = wave.count_pack_requests(Method::Get).saturating_sub(pack_count);
+    let node_seconds = NODE_COUNT as u64 * wave.duration.as_secs();
+    check_ratio("latency probes by node and second", probe_count, node_seconds, 1.1)?;
+    let count = wave.total.count_all() - probe_count;
+    check_ratio("other requests by pack", count, pack_count, max_requests_per_pack)?;
+    check_ratio("control calls by node and second", wave.count_control_calls(), node_seconds, 1.0)
+}
+
 /// Uploads one batch, so that the later phases do not include the first checks of each node.
 async fn upload_first_batch(fleet: &Fleet) -> Result<()> {
     fleet.import_batches(1, WARM_IDLE_TIME).await?;
@@ -54,13 +68,11 @@ fn start_wave_idle_time_and_deletions_send_a_bounded_number_of_requests() -> Res
         fleet.import_batches(BATCH_COUNT, WARM_IDLE_TIME).await?;
         fleet.wait_for_uploads(TIMEOUT).await?;
         let (wave, pack_count) = (fleet.take_traffic("wave"), fleet.count_packs() - first_count);
-        check_routing(&wave)?;
         check_ratio("PUTs by pack", wave.count_pack_requests(Method::Put), pack_count, 1.0)?;
-        check_ratio("requests by pack", wave.total.count_all(), pack_count, 120.0)?;
-        check_ratio("control calls by pack", wave.count_control_calls(), pack_count, 3.0)?;
+        check_wave_requests(&wave, pack_count, 9.0)?;
         let max_count = wave.by_service.iter().map(|counts| counts.count_all()).max().unwrap_or(0);
         let max_count = max_count * SERVICE_COUNT as u64;
-        check_ratio("busiest service over the mean", max_count, wave.total.count_all(), 3.0)?;
+        check_ratio("busiest service over the mean", max_count, wave.total.count_all(), 2.0)?;
 
         sleep(Duration::from_secs(15)).await;
         fleet.take_traffic("after the wave");
@@ -71,7 +83,7 @@ fn start_wave_idle_time_and_deletions_send_a_bounded_number_of_requests() -> Res
         let probe_count = idle.count_pack_requests(Method::Get);
         check_ratio("latency probes by node and second", probe_count, node_seconds, 1.0)?;
         let other_count = idle.total.count_all() - probe_count;
-        check_ratio("other idle requests by node and second", other_count, node_seconds, 3.0)?;
+        check_ratio("other idle requests by node and second", other_count, node_seconds, 0.25)?;
         check_ratio(
             "idle control calls by node",
             idle.count_control_calls(),
@@ -85,38 +97,52 @@ fn start_wave_idle_time_and_deletions_send_a_bounded_number_of_requests() -> Res
         let deletion = fleet.take_traffic("deletion");
         check_routing(&deletion)?;
         let count = deletion.count_pack_requests(Method::Delete);
-        check_ratio("DELETEs by pack", count, pack_count, 1.3)?;
-        check_ratio("requests by deleted pack", deletion.total.count_all(), pack_count, 250.0)
+        check_ratio("DELETEs by pack", count, pack_count, 1.05)?;
+        check_ratio("requests by deleted pack", deletion.total.count_all(), pack_count, 8.0)
     })
 }
 
-async fn run_wave_with_stall(fleet: &Fleet, stall: Stall) -> Result<()> {
+/// Runs a wave while `inject_fault` affects one service.
+async fn run_wave_with_fault(
+    fleet: &Fleet,
+    inject_fault: impl Fn(&SimulatedArchive),
+) -> Result<()> {
     upload_first_batch(fleet).await?;
-    let (service, first_count) = (fleet.cluster.archive.get_service(3), fleet.count_packs());
-    service.set_stall(stall);
+    let first_count = fleet.count_packs();
+    let service = fleet.cluster.archive.get_service(FAULTY_INDEX);
+    inject_fault(service);
     let end_time = Instant::now() + FAULT_DURATION;
     fleet.import_batches(BATCH_COUNT, WARM_IDLE_TIME).await?;
     sleep_until(end_time).await;
     let group_count = (BATCH_COUNT * fleet.get_batch_length()) as u64;
-    check_ratio("share of delayed groups", fleet.count_pending_groups() as u64, group_count, 1.0)?;
+    // The share of the groups that one service gets varies around its mean.
+    let (pending_count, max_share) = (fleet.count_pending_groups(), 2.0 / SERVICE_COUNT as f64);
+    check_ratio("share of delayed groups", pending_count as u64, group_count, max_share)?;
+    // `heal` would reset the counts of the calls.
     service.set_stall(Stall::None);
+    service.set_faults(ArchiveFaults::default());
     let duration = fleet.wait_for_uploads(TIMEOUT).await?;
-    check_ratio("seconds until the end", duration.as_millis() as u64, 1000, 30.0)?;
-    let (wave, pack_count) = (fleet.take_traffic("stall"), fleet.count_packs() - first_count);
+    check_ratio("seconds until the end", duration.as_millis() as u64, 1000, 10.0)?;
+    let (wave, pack_count) = (fleet.take_traffic("fault"), fleet.count_packs() - first_count);
     let live_bytes = group_count * GROUP_BYTES as u64;
-    check_ratio("sent over live bytes", wave.total.uploaded_pack_bytes, live_bytes, 1.5)?;
-    check_ratio("control calls by pack", wave.count_control_calls(), pack_count, 100.0)?;
-    check_ratio("requests by pack", wave.total.count_all(), pack_count, 1500.0)
+    check_ratio("sent over live bytes", wave.total.uploaded_pack_bytes, live_bytes, 1.05)?;
+    check_wave_requests(&wave, pack_count, 12.0)
 }
 
 #[test]
-fn wave_ends_after_a_service_has_taken_no_write() -> Result<()> {
-    run_large_fleet(async |fleet| run_wave_with_stall(fleet, Stall::Writes).await)
+fn service_that_takes_no_write_delays_only_its_own_packs() -> Result<()> {
+    run_large_fleet(async |fleet| run_wave_with_fault(fleet, |s| s.set_stall(Stall::Writes)).await)
 }
 
 #[test]
-fn wave_ends_after_a_service_has_stalled() -> Result<()> {
-    run_large_fleet(async |fleet| run_wave_with_stall(fleet, Stall::All).await)
+fn stalled_service_delays_only_its_own_packs() -> Result<()> {
+    run_large_fleet(async |fleet| run_wave_with_fault(fleet, |s| s.set_stall(Stall::All)).await)
+}
+
+#[test]
+fn full_service_delays_only_its_own_packs() -> Result<()> {
+    let faults = ArchiveFaults { is_full: true, ..Default::default() };
+    run_large_fleet(async |fleet| run_wave_with_fault(fleet, |s| s.set_faults(faults)).await)
 }
 
 #[test]

@@ -5,4 +5,5 @@
 
 mod fleet;
 mod load;
+mod partial_outages;
 mod reconfiguration;
