@@ -77,9 +77,12 @@ Each step by itself, with temporary switches in one build, at 1 s in every 5:
 | None | 771; 669; 767 |
 | Early apply alone | 44; 6.4; 750 |
 | Stalled holders alone, with the delay that follows the reads | 754; 671; 729 |
+| Both, but with the constant delay of 42 ms | 3.3; 5.9; 148 |
 | Both | 4.8; 8.5; 145 |
 
-Without the early apply, a read still waits for the commit index, wherever its bytes come from. The two changes of reads were not measured apart. Without a fault, the five nodes used 2.57 CPUs with no step, 2.46 with the early apply, and 2.15 with all. Those are single runs, which vary by 20%,
+Without the early apply, a read still waits for the commit index, wherever its bytes come from. The delay that follows the reads gains nothing at p99; the slowest recall took 30 ms instead of 46.
+
+Without a fault, the five nodes used 2.57 CPUs with no step, 2.46 with the early apply, and 2.15 with all. Those are single runs, which vary by 20%,
 so they exclude only a large rise.
 
 ## On 300 nodes
