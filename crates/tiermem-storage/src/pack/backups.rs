@@ -46,8 +46,8 @@ impl PackStore {
             client.traffic.lock().list_requests += 1;
             Ok(client.store.list_with_delimiter(parent).await?.common_prefixes)
         };
-        let (overlap, progress) = (client.overlap_on_stall(), Progress::default());
+        let (request_options, progress) = (client.create_control_options(), Progress::default());
         let describe = || format!("LIST /{}", parent.map_or("", Path::as_ref));
-        run_attempts(&describe, overlap, &progress, start_attempt).await
+        run_attempts(&describe, request_options, &progress, start_attempt).await
     }
 }

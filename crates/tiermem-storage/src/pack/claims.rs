@@ -121,9 +121,9 @@ impl PackStore {
                 u64::from(matches!(operation, ArchiveOperation::Write | ArchiveOperation::List));
             send_request().map_err(AttemptError::from)
         };
-        let overlap = client.overlap_on_stall();
+        let request_options = client.create_control_options();
         let description = || format!("{operation:?} {path}");
-        run_attempts(&description, overlap, progress, start_attempt).await
+        run_attempts(&description, request_options, progress, start_attempt).await
     }
 
     /// Reports and returns the `error` of a claim request that keeps `operation` on a pack from starting.

@@ -39,7 +39,7 @@ pub(super) struct ArchiveClient {
     pub store: Arc<dyn ObjectStore>,
     pub latency: Arc<Mutex<LatencyTracker>>,
     pub traffic: Arc<Mutex<ArchiveTraffic>>,
-    pub upload_limiter: Arc<UploadPermits>,
+    pub upload_permits: Arc<UploadPermits>,
     pub health: Arc<ArchiveHealth>,
     pub admission: Admission,
     pub limiter: Limiter,
@@ -55,7 +55,7 @@ impl ArchiveClient {
             store,
             latency: Arc::default(),
             traffic: Arc::default(),
-            upload_limiter: Arc::default(),
+            upload_permits: Arc::default(),
             health: Arc::default(),
             admission,
             limiter: Limiter::default(),
@@ -70,7 +70,7 @@ impl ArchiveClient {
         Self {
             latency: self.latency.clone(),
             traffic: self.traffic.clone(),
-            upload_limiter: self.upload_limiter.clone(),
+            upload_permits: self.upload_permits.clone(),
             health: self.health.clone(),
             ..Self::new(store, self.admission.clone())
         }
@@ -90,7 +90,7 @@ impl ArchiveClient {
             GetRange::Suffix(length) => *length,
             GetRange::Offset(_) => super::GET_LIMITS.max_range_bytes,
         };
-        let options = self.create_read_options(self.upload_limiter.apply_urgency(class), bytes);
+        let options = self.create_read_options(self.upload_permits.apply_urgency(class), bytes);
         let description = || format!("GET {path}");
         let fetched = run_attempts(&description, options, progress, |attempt_index| {
             self.traffic.lock().hedge_requests += u64::from(attempt_index > 0);
@@ -106,7 +106,7 @@ impl ArchiveClient {
     /// Takes a latency sample from the first byte of `path`, unless there is a recent one.
     pub async fn probe_latency(&self, path: &Path) {
         let start_time = Instant::now();
-        let is_uploading = self.upload_limiter.has_uploads();
+        let is_uploading = self.upload_permits.has_uploads();
         if !self.latency.lock().try_start_probe(start_time, is_uploading) {
             return;
         }
@@ -218,7 +218,7 @@ impl ArchiveClient {
         options: &PutOptions,
         footer: &[u8],
     ) -> Result<bool> {
-        let class = self.upload_limiter.apply_urgency(RequestClass::Promotion.apply_scope());
+        let class = self.upload_permits.apply_urgency(RequestClass::Promotion.apply_scope());
         let (progress, mut options) = (&Progress::default(), options.clone());
         options.extensions.insert(progress.clone());
         let (description, bytes) = (|| format!("PUT {path}"), body.content_length() as u64);
@@ -275,7 +275,7 @@ impl ArchiveClient {
                 && let Ok(_guard) = self.liveness_probe.try_lock()
             {
                 let probe = |_| async { Ok(self.send_head(path).await?) };
-                let (options, progress) = (self.overlap_on_stall(), Progress::default());
+                let (options, progress) = (self.create_control_options(), Progress::default());
                 let _ = run_attempts(&|| format!("HEAD {path}"), options, &progress, probe).await;
             }
         }
@@ -310,9 +310,10 @@ impl ArchiveClient {
             }
             Ok(objects)
         };
-        let overlap = self.overlap_on_stall();
+        let request_options = self.create_control_options();
         let result =
-            run_attempts(&|| format!("LIST {prefix}"), overlap, &progress, start_attempt).await;
+            run_attempts(&|| format!("LIST {prefix}"), request_options, &progress, start_attempt)
+                .await;
         self.health.record(ArchiveOperation::List, result)
     }
 }

@@ -66,7 +66,7 @@ impl ArchiveClient {
         };
         let description = || format!("the probe of `If-None-Match: *` with PUT {path}");
         for _ in 0..2 {
-            let (options, progress) = (self.overlap_on_stall(), Progress::default());
+            let (options, progress) = (self.create_control_options(), Progress::default());
             if run_attempts(&description, options, &progress, start_attempt).await? {
                 return Ok(true);
             }

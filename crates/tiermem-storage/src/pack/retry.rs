@@ -104,7 +104,7 @@ impl ArchiveClient {
     }
 
     /// The options of a request of [`RequestClass::Control`].
-    pub fn overlap_on_stall(&self) -> RequestOptions<'_> {
+    pub fn create_control_options(&self) -> RequestOptions<'_> {
         self.create_options(Lane::Control, RequestClass::Control, 0)
     }
 

@@ -90,9 +90,10 @@ impl ArchiveClient {
                 result => result.map(drop),
             }
         };
-        let (overlap, progress) = (self.overlap_on_stall(), Progress::default());
+        let (request_options, progress) = (self.create_control_options(), Progress::default());
         let result =
-            run_attempts(&|| format!("PUT {path}"), overlap, &progress, start_attempt).await;
+            run_attempts(&|| format!("PUT {path}"), request_options, &progress, start_attempt)
+                .await;
         self.health.record(ArchiveOperation::Write, result)
     }
 }
@@ -127,8 +128,10 @@ impl PackStore {
     async fn fetch_size_from_service(service: &Service, path: &Path) -> Result<u64> {
         let client = &service.client;
         let start_attempt = |_| async { Ok(client.send_head(path).await?.size) };
-        let (overlap, progress) = (client.overlap_on_stall(), Progress::default());
-        match run_attempts(&|| format!("HEAD {path}"), overlap, &progress, start_attempt).await? {
+        let (request_options, progress) = (client.create_control_options(), Progress::default());
+        match run_attempts(&|| format!("HEAD {path}"), request_options, &progress, start_attempt)
+            .await?
+        {
             0 => Err(StorageError::NotFound(format!("pack {path} has a tombstone"))),
             size => Ok(size),
         }

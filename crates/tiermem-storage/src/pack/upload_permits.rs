@@ -40,7 +40,7 @@ impl PackStore {
     /// Waits while the limiter of every service has a waiting upload. Hold the result until the PUT has
     /// ended, and reserve the memory of the pack only afterwards, so that urgent uploads get it first.
     pub async fn acquire_upload_permit(&self) -> UploadPermit<'_> {
-        let permits = &*self.client.upload_limiter;
+        let permits = &*self.client.upload_permits;
         permits.count.fetch_add(1, Relaxed);
         let permit = UploadPermit(permits);
         let _turn = permits.queue.lock().await;
@@ -54,6 +54,6 @@ impl PackStore {
 
     /// While `is_urgent`, background uploads have the class [`RequestClass::Promotion`].
     pub fn set_upload_urgency(&self, is_urgent: bool) {
-        self.client.upload_limiter.is_urgent.store(is_urgent, Relaxed);
+        self.client.upload_permits.is_urgent.store(is_urgent, Relaxed);
     }
 }
