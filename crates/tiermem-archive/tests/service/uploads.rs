@@ -77,9 +77,7 @@ async fn batched_uploads_share_their_other_requests() {
     };
     try_join_all(list_pack_ids(48).map(upload_pack)).await.unwrap();
     let stats = service.get_stats().await;
-    // Each pack takes a PUT and a HEAD.
-    let other_count = stats.put_requests + stats.get_requests + stats.list_requests - 2 * 48;
-    assert!(other_count <= 24, "{stats:?}");
+    assert!(stats.put_requests + stats.get_requests + stats.list_requests <= 72, "{stats:?}");
     assert_eq!(packs.get_traffic().downloaded_bytes, 0);
 }
 

@@ -79,26 +79,27 @@ fn stored_pack_survives_a_stall_of_its_service_and_delays_no_other() -> Result<(
 }
 
 #[test]
-fn stored_packs_are_bounded_and_kept_without_a_control_leader() -> Result<()> {
-    run_script_once(create_upload_options(1), async |scenario| {
+fn stored_packs_are_bounded_and_kept_without_a_control_quorum() -> Result<()> {
+    // The control group is on the machines 0 to 4, and the data shard on 1 to 5.
+    let options = ClusterOptions { node_count: 6, ..create_upload_options(1) };
+    run_script_once(options, async |scenario| {
         scenario.cluster.enable_marker_audit();
-        let control_leader = separate_leaders(scenario).await?;
-        scenario.cluster.network.lock().allows_clock_calls = true;
-        scenario.cluster.network.lock().call_cuts.insert(control_leader);
-        // The machine of the control leader can forward no commit.
-        let client = scenario.connect_directly(scenario.find_leader()?)?;
-        for group in 0..20 {
-            scenario.workload.commit(&client, group, scenario.build_turn()).await;
-            ensure!(!scenario.list_holders(group).is_empty(), "group {group} was not written");
+        sleep_seconds(30).await;
+        (0..3).for_each(|index| scenario.cluster.get_machine(index).set_paused(true));
+        sleep_seconds(10).await;
+        for group in 0..10 {
+            scenario.write_turn(group).await?;
             sleep_seconds(5).await;
         }
         let packs = list_packs(scenario);
         ensure!((1..=3).contains(&packs.len()), "packs={packs:?}");
         ensure!(scenario.list_referenced_packs().is_empty(), "a pack needed no marker");
-        scenario.cluster.network.lock().call_cuts.clear();
-        wait_until_warm(scenario, 19, 30).await?;
-        ensure!(scenario.list_referenced_packs().is_superset(&packs), "a pack was discarded");
-        Ok(())
+        // Machine 0 has no replica of the shard, so that keeps its leader.
+        scenario.cluster.get_machine(0).set_paused(false);
+        let is_kept = async || scenario.list_referenced_packs().is_superset(&packs);
+        wait_until("the stored packs are in use", 20, is_kept).await?;
+        (1..3).for_each(|index| scenario.cluster.get_machine(index).set_paused(false));
+        wait_until_warm(scenario, 9, 30).await
     })
 }
 
