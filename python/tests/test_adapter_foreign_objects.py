@@ -2,17 +2,29 @@
 
 import asyncio
 import contextvars
+import itertools
 import sqlite3
 import subprocess
 import sys
+from contextlib import contextmanager
 from unittest import mock
 
 import chat_graphs
 import pytest
 from cluster import wait_until
+from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.sqlite import SqliteSaver
 
-from tiermem import TAG_PREFIX, ConflictError, Put, RangeRead, TiermemError, _group
+from tiermem import (
+    TAG_PREFIX,
+    ConflictError,
+    Put,
+    QuotaExceededError,
+    RangeRead,
+    TierFullError,
+    TiermemError,
+    _group,
+)
 from tiermem.claude_agent_sdk import TiermemSessionStore
 from tiermem.langgraph import TiermemSaver, TiermemStore
 from tiermem.openai_agents import TiermemSession
@@ -123,6 +135,84 @@ def test_deletion_of_a_busy_thread_succeeds(client, namespace, has_attachment):
         saver.delete_thread("thread")
     assert [name for name, _ in describe_objects(group)] == ["title"] * has_attachment
     assert bool(group.stat().version) == has_attachment
+
+
+@contextmanager
+def precede_commits(write):
+    """Call `write` with a new index before each commit of an adapter, but not before its own."""
+    commit, indexes = _group.commit, itertools.count()
+
+    def commit_after_write(*arguments, **options):
+        with mock.patch.object(_group, "commit", commit):
+            contextvars.Context().run(write, next(indexes))
+        return (yield from commit(*arguments, **options))
+
+    with mock.patch.object(_group, "commit", commit_after_write):
+        yield
+
+
+@pytest.mark.parametrize("prefix", [*(f"{letter}/" for letter in "cdhltvw"), f"{TAG_PREFIX}run/"])
+def test_thread_deletion_keeps_concurrent_foreign_objects(client, namespace, prefix):
+    saver, group = TiermemSaver(client, namespace=namespace), client.group(namespace, "thread")
+    chat_graphs.run_turn(chat_graphs.create_chat(saver), "a")
+    expected = set()
+
+    def write_foreign_object(index):
+        name = f"{prefix if index else ''}note-{index}"
+        expected.add((name, group.commit({name: b""}).version))
+
+    with precede_commits(write_foreign_object):
+        saver.delete_thread("thread")
+    assert describe_objects(group) == expected
+
+
+@pytest.mark.parametrize("last_index", [1, 2, 3])
+def test_thread_deletion_covers_concurrent_checkpoints_of_new_scopes(client, namespace, last_index):
+    saver, other = (TiermemSaver(client, namespace=namespace) for _ in range(2))
+    group = client.group(namespace, "thread")
+    chat_graphs.run_turn(chat_graphs.create_chat(saver), "a")
+
+    def put_checkpoint(index):
+        if index <= last_index:
+            config = {"configurable": {"thread_id": "thread", "checkpoint_ns": f"scope-{index}"}}
+            other.put(config, empty_checkpoint(), {}, {})
+
+    with precede_commits(put_checkpoint):
+        saver.delete_thread("thread")
+    assert not group.stat().version
+
+
+@pytest.mark.parametrize("error_type", [QuotaExceededError, TierFullError])
+def test_retry_of_a_thread_deletion_needs_no_space(client, namespace, error_type):
+    saver, group = TiermemSaver(client, namespace=namespace), client.group(namespace, "thread")
+    chat_graphs.run_turn(chat_graphs.create_chat(saver), "a")
+    commit = _group.commit
+
+    def refuse_puts(target, puts=None, **options):
+        if puts:
+            raise error_type("no space")
+        if not group.get("title"):
+            yield from commit(group, {"title": b"title"})
+        return (yield from commit(target, **options))
+
+    with mock.patch.object(_group, "commit", refuse_puts):
+        saver.delete_thread("thread")
+    assert [name for name, _ in describe_objects(group)] == ["title"]
+
+
+@pytest.mark.parametrize("method_name", ["put", "build_indexes"])
+def test_deletion_of_the_old_index_keeps_concurrent_foreign_objects(client, namespace, method_name):
+    store, group = TiermemStore(client, namespace=namespace), client.group(namespace, "bela.")
+    store.put(("bela",), "seat", {"text": "window"})
+    group.commit({"x/s/00": b"vectors"})
+    expected = set()
+
+    def write_foreign_object(index):
+        expected.add((f"x/ray-{index}", group.commit({f"x/ray-{index}": b""}).version))
+
+    with precede_commits(write_foreign_object):
+        getattr(store, method_name)(*([("bela",), "seat", {}] if method_name == "put" else []))
+    assert {pair for pair in describe_objects(group) if pair[0].startswith("x/")} == expected
 
 
 def test_store_keeps_foreign_objects(client, namespace):

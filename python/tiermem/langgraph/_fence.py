@@ -18,6 +18,7 @@ from . import _layout as layout
 
 _INCARNATION_KEY, _IMPORT_KEY, _COPY_KEY = "incarnation", "import", "copy"
 _COPY_ID_KEY, _INCOMPLETE_KEY = "copy-id", "incomplete"
+_DELETION_SOURCE = "deletion"
 
 
 class Fence(NamedTuple):
@@ -57,6 +58,13 @@ class Fence(NamedTuple):
         """Return the content for a rewrite, with a new incarnation if the thread is absent."""
         incarnation = layout.create_random_id() if self.incarnation is None else self.incarnation
         return self._replace(incarnation=incarnation, is_import=is_import, copy_source=copy_source)
+
+    def create_deletion_fence(self) -> Fence:
+        """Return the content that precedes the deletion of a busy thread.
+
+        Its incarnation stops the runs. Any other writer rewrites it, to clear `copy_source`.
+        """
+        return self._replace(incarnation=None).create_successor(copy_source=_DELETION_SOURCE)
 
     def check_complete(self, thread_id: str) -> None:
         """Raise `ConflictError` if the thread has only a part of a copy."""

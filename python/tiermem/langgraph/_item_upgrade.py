@@ -6,13 +6,13 @@ import logging
 import re
 
 from .. import _group
-from .._adapter import Backoff, select_prefix
+from .._adapter import MAX_COUNT, Backoff, select_prefix, split_list
 from .._arguments import convert_put
 from .._errors import ConflictError, LimitExceededError
 from .._group import GroupBase
 from .._operation import Operation
 from .._own_objects import read_inventory
-from .._types import NameRange, Object, Put, RangeRead
+from .._types import Object, Put, RangeRead
 from . import _items as items
 from . import _layout as layout
 
@@ -30,13 +30,11 @@ def is_old_index_object(stored: Object) -> bool:
     return _OLD_INDEX_NAME.fullmatch(stored.name) is not None
 
 
-def select_old_index(group: GroupBase) -> Operation[list[NameRange]]:
-    """Return the ranges that delete the index of format 2."""
+def delete_old_index(group: GroupBase) -> Operation[None]:
+    """Delete the index of format 2 by name, since a range would include a new foreign object."""
     _, objects = yield from read_inventory(group, select_prefix(_OLD_INDEX_PREFIX))
-    if objects and all(map(is_old_index_object, objects)):
-        return [NameRange(_OLD_INDEX_PREFIX)]
-    names = [stored.name for stored in objects if is_old_index_object(stored)]
-    return [NameRange(start=name, end=f"{name}\0") for name in names]
+    for names in split_list([s.name for s in objects if is_old_index_object(s)], MAX_COUNT):
+        yield from _group.commit(group, deletes=names)
 
 
 def upgrade_group(group: GroupBase) -> Operation[list[Object]]:
@@ -45,8 +43,7 @@ def upgrade_group(group: GroupBase) -> Operation[list[Object]]:
     Returns:
         The items that keep their format, because their embeddings exceed the limits of an object.
     """
-    if old_index := (yield from select_old_index(group)):
-        yield from _group.commit(group, delete_ranges=old_index)
+    yield from delete_old_index(group)
     cursor: str | None = ""
     oversized: list[Object] = []
     while cursor is not None:

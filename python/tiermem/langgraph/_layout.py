@@ -39,7 +39,6 @@ from .._types import TAG_PREFIX, Object, Put
 RECORDS, WRITES, VALUES, LOGS = "c/", "w/", "v/", "l/"
 TRANSCRIPTS, POINTERS, HIDDEN = "t/", "h/", "d/"
 FENCE, SUBGRAPH_RANK, SKEW_MARKER = "h/fence", "h/subgraph", "h/skew"
-PREFIXES = RECORDS, WRITES, VALUES, LOGS, TRANSCRIPTS, POINTERS, HIDDEN
 IMPORT_MARKER = "import"
 RUN_KEY = "run"
 """The metadata key of a record or of pending writes that holds the digest of the run ID."""
@@ -49,9 +48,11 @@ FORMAT_VERSION = 3
 _UNCHANGED_FORMAT_VERSION = 2
 """The version of the objects that format 3 did not change."""
 _FORMAT_KEY = "format"
+_SCOPE_PREFIX = r"(d/)?[cw]/([0-9a-f]{24})?/|[vt]/([0-9a-f]{24})?/([0-9a-f]{24})?/"
+_LOG_PREFIX = r"l/[\w-]{16}/"
+_RESERVED_PREFIX = re.compile(f"{_SCOPE_PREFIX}|{_LOG_PREFIX}")
 _OWN_NAME = re.compile(
-    r"(d/)?[cw]/([0-9a-f]{24})?/|[vt]/([0-9a-f]{24})?/([0-9a-f]{24})?/|l/[\w-]{16}/\+?\d{10}\Z"
-    r"|h/(([0-9a-f]{24})?/|fence|subgraph|skew)\Z"
+    rf"{_SCOPE_PREFIX}|{_LOG_PREFIX}\+?\d{{10}}\Z|h/(([0-9a-f]{{24}})?/|fence|subgraph|skew)\Z"
 )
 _OWN_MARKER_NAME = re.compile(rf"{IMPORT_MARKER}|{re.escape(TAG_PREFIX)}(run/[0-9a-f]{{24}})?")
 
@@ -89,6 +90,11 @@ def is_own_object(stored: Object) -> bool:
     if _OWN_NAME.match(stored.name):
         return stored.kind != "trace"
     return is_marker(stored) and _OWN_MARKER_NAME.fullmatch(stored.name) is not None
+
+
+def find_reserved_prefix(name: str) -> str | None:
+    """Return the prefix of the scope or the log to which `name` belongs."""
+    return match.group() if (match := _RESERVED_PREFIX.match(name)) else None
 
 
 def select_own_objects(pages: Iterable[Iterable[Object]]) -> list[list[Object]]:

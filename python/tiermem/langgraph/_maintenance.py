@@ -24,7 +24,7 @@ from .._errors import (
 )
 from .._group import GroupBase
 from .._operation import Operation
-from .._own_objects import commit_deletion, read_inventory
+from .._own_objects import EMPTY_RANGE, commit_deletion, read_inventory
 from .._types import TAG_PREFIX, NameRange, Object, Put
 from . import _layout as layout
 from . import _order as order
@@ -127,29 +127,51 @@ def delete_thread(group: GroupBase) -> Operation[None]:
     """Delete all objects of the thread in one commit."""
     backoff, has_conflicted = Backoff(group), False
     while True:
-        inventory = yield from read_inventory(group)
-        fence = Fence.decode(inventory.version, inventory.objects, has_records=False)
         with suppress(ConflictError):
-            if has_conflicted and (ranges := _select_thread_ranges(inventory.objects)):
-                # The commits of a run keep the fence, so they cannot precede each such attempt.
-                conditions = {layout.FENCE: fence.object_version}
-                yield from _group.commit(group, delete_ranges=ranges, if_object_versions=conditions)
-                return (yield from _delete_remaining_markers(group))
-            return (yield from commit_deletion(group, inventory, layout.is_own_object))
+            fence_version = (yield from _stop_writers(group)) if has_conflicted else None
+            inventory = yield from read_inventory(group)
+            # This refuses a thread of another program or of a later format.
+            Fence.decode(inventory.version, inventory.objects, has_records=False)
+            ranges = _select_thread_ranges(inventory.objects) if has_conflicted else []
+            if fence_version is None or not 0 < len(ranges) < MAX_COUNT:
+                return (yield from commit_deletion(group, inventory, layout.is_own_object))
+            # Unlike the group version, this condition holds while other programs write.
+            conditions = {layout.FENCE: fence_version}
+            yield from _group.commit(group, delete_ranges=ranges, if_object_versions=conditions)
+            return (yield from _delete_remaining_markers(group))
         has_conflicted = True
         yield from backoff.wait()
 
 
+def _stop_writers(group: GroupBase) -> Operation[int | None]:
+    """Return a version of the fence that each later write to the thread changes.
+
+    The result is `None` if the cluster has no space for a new fence.
+    """
+    snapshot = yield from _group.read(group, [layout.FENCE], touch=False)
+    fence = Fence.decode(snapshot.version, snapshot.objects.values(), has_records=False)
+    if not fence.object_version:
+        return 0
+    puts, conditions = fence.create_deletion_fence().encode(), {layout.FENCE: fence.object_version}
+    with suppress(QuotaExceededError, TierFullError):
+        return (yield from _group.commit(group, puts, if_object_versions=conditions)).version
+    return None
+
+
 def _select_thread_ranges(objects: Sequence[Object]) -> list[NameRange]:
-    """Cover also the objects that a run adds, unless that covers a foreign one of `objects`."""
-    prefixes = *layout.PREFIXES, tags.RUN_PREFIX
-    is_exact = all(layout.is_own_object(s) for s in objects if s.name.startswith(prefixes))
-    has_fence = any(stored.name == layout.FENCE for stored in objects)
-    return [NameRange(prefix) for prefix in prefixes] if is_exact and has_fence else []
+    """Cover the own `objects` with ranges of reserved names, unless one covers a foreign object."""
+    own_names = [stored.name for stored in objects if layout.is_own_object(stored)]
+    prefixes = set(map(layout.find_reserved_prefix, own_names)) - {None}
+    foreign_names = [stored.name for stored in objects if not layout.is_own_object(stored)]
+    if not prefixes.isdisjoint(map(layout.find_reserved_prefix, foreign_names)):
+        return []
+    names = [name for name in own_names if not layout.find_reserved_prefix(name)]
+    ranges = [NameRange(start=name, end=f"{name}\0") for name in names]
+    return [*ranges, *map(NameRange, filter(None, prefixes))] or [EMPTY_RANGE]
 
 
 def _delete_remaining_markers(group: GroupBase) -> Operation[None]:
-    """Remove the markers that `_select_thread_ranges` omits, unless a new thread has started."""
+    """Delete late tags and an empty group, unless a new thread has started."""
     with suppress(TiermemError):
         inventory = yield from read_inventory(group)
         if all(stored.name != layout.FENCE for stored in inventory.objects):

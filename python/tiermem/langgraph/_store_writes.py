@@ -28,7 +28,7 @@ from . import _items as items
 from . import _layout as layout
 from . import _tags as tags
 from . import _write_priority as priority
-from ._item_upgrade import OLD_INDEX_SELECTION, is_old_index_object, select_old_index
+from ._item_upgrade import OLD_INDEX_SELECTION, delete_old_index, is_old_index_object
 from .migration._ledger import remove_expired_entries
 
 _REFRESH_TOLERANCE_SECONDS = 1.0
@@ -85,15 +85,15 @@ def update_items(
             versions[first_tags[0].name], new_tags = first_tags[0].version, []
         if added and not first_items and not marker:
             new_tags.append(tags.MARKER)
-        # The old index would keep the vectors of deleted items.
-        old_ranges = (yield from select_old_index(group)) if old_index else []
+        if old_index:
+            # It would keep the vectors of deleted items.
+            yield from delete_old_index(group)
         try:
             yield from _group.commit(
                 group,
                 added | tags.encode_tags(new_tags),
                 deletes=[name for name in changes if name not in added]
                 + ([priority.NAME] if has_priority and priority_marker else []),
-                delete_ranges=old_ranges,
                 if_object_versions=versions,
             )
         except ConflictError:
