@@ -6,6 +6,7 @@ import os
 import subprocess
 from collections.abc import AsyncIterator
 from contextlib import closing, suppress
+from datetime import timedelta
 from typing import Any
 
 import mcp
@@ -237,6 +238,26 @@ async def test_update_keeps_what_it_omits(server: mcp.Client) -> None:
     assert (memory["attributes"], memory["has_embedding"]) == ({"a": 2}, False)
     await call_tool(server, "save_memory", name="seat", attributes={})
     assert (await call_tool(server, "read_memory", name="seat"))["attributes"] == {}
+
+
+async def test_update_keeps_the_ttl(
+    server: mcp.Client, client: tiermem.Client, namespace: str
+) -> None:
+    group, ttl = client.group(namespace, "memories"), timedelta(days=14)
+    group.commit({"seat": tiermem.Put(b"aisle", text="aisle", ttl=ttl)})
+    changes: list[Any] = [{"attributes": {"a": 1}}, {"text": "window"}]
+    for change in changes:
+        await call_tool(server, "save_memory", name="seat", **change)
+        assert group.read(["seat"]).objects["seat"].ttl == ttl
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="MCP-10")
+@pytest.mark.parametrize("tool_name", ["list_memories", "search_memories"])
+async def test_foreign_object_with_the_size_of_its_text_is_skipped(
+    server: mcp.Client, client: tiermem.Client, namespace: str, tool_name: str
+) -> None:
+    client.group(namespace, "memories").commit({"fact": tiermem.Put(b"[1]", text="tea")})
+    assert await find_names(server, tool_name) == []
 
 
 @pytest.mark.parametrize("placeholder", [None, "", []])

@@ -2,6 +2,8 @@
 //!
 //! Any other object of the group belongs to another program, so no tool lists, changes or deletes it.
 
+use std::time::Duration;
+
 use chrono::{DateTime, SecondsFormat};
 use tiermem_client::api::{ObjectRead, ReadRequest, SearchFields};
 use tiermem_client::{Client, Group, Kind, Object};
@@ -15,6 +17,7 @@ const OBJECTS_PER_READ: usize = 50;
 pub struct StoredMemory {
     pub version: u64,
     pub fields: SearchFields,
+    pub ttl: Option<Duration>,
 }
 
 fn may_be_memory(object: &Object) -> bool {
@@ -63,7 +66,8 @@ pub async fn read_memory(
             "{name:?} is no memory, but an object of another program; use another name"
         )));
     }
-    Ok(Some(StoredMemory { version: object.version, fields }))
+    let ttl = (object.ttl_us > 0).then(|| Duration::from_micros(object.ttl_us));
+    Ok(Some(StoredMemory { version: object.version, fields, ttl }))
 }
 
 /// Describes the memories among the described `objects`, in the order of their names.

@@ -168,9 +168,10 @@ impl MemoryTools {
             let previous = memories::read_memory(&self.client, &self.group, name).await?;
             let version = previous.as_ref().map_or(0, |memory| memory.version);
             check_version(name, version, if_version)?;
+            let ttl = previous.as_ref().and_then(|memory| memory.ttl);
             let commit = self.group.commit().if_object_version(name, version);
             let commit = match create_put(previous.as_ref().map(|memory| &memory.fields))? {
-                Some(put) => commit.put_with(name, put),
+                Some(put) => commit.put_with(name, ttl.into_iter().fold(put, Put::ttl)),
                 // Also for an absent memory, because the commit fences a cancelled save.
                 None => commit.delete(name),
             };
