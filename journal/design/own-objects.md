@@ -15,8 +15,7 @@ The adapters treated their namespace and each of their groups as exclusive, and 
 ## Rules
 
 - A deletion describes all objects of the group. If all are its own, it deletes the group. Otherwise it deletes each run of consecutive own names as one range. Both are one commit with `if_version`, so an object that arrives in between is never deleted.
-- A busy run would make that condition fail forever. After a conflict, the Python saver therefore deletes its name prefixes on the condition of its fence alone, if they hold no foreign object. The remaining window is a foreign object
-  that is created under `c/`, `d/`, `h/`, `l/`, `t/`, `v/` or `w/` during that attempt. The TypeScript saver stops the runs with a new fence instead, as before.
+- A busy run would make that condition fail forever. After a conflict, both savers therefore stop the runs with a new fence. The Python saver then [deletes its reserved names](../bugs/adapter-180-concurrent-foreign-object.md) on the condition of that fence alone.
 - A thread exists if its group has a fence or a record, and no longer if the group exists. Otherwise, a thread beside an attachment would count as one of format 2 before and after its deletion, and a run could restore it.
 - A call that names a foreign object raises an error. A listing or a search skips it.
 - An MCP memory has no marker either. It is recognized by the form that every release writes: a value without metadata whose data is its searchable text.
