@@ -303,7 +303,9 @@ def test_migration_keeps_foreign_objects(cluster, client, namespace, tmp_path):
     def run_migration():
         command = [sys.executable, "-m", "tiermem.langgraph.migration", str(path)]
         options = [f"--endpoints={cluster.endpoints}", f"--namespace={namespace}"]
-        subprocess.run([*command, *options, f"--store-namespace={namespace}-store"], check=True)
+        options.append(f"--store-namespace={namespace}-store")
+        # In `python/`, the source of the package would hide the installed one.
+        subprocess.run([*command, *options], check=True, cwd=tmp_path)
 
     for thread_id in ("thread", "other"):
         chat_graphs.run_turn(chat_graphs.create_chat(source), "a", thread_id=thread_id)
