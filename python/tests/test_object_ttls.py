@@ -116,6 +116,15 @@ def test_ttls_on_the_command_line(run_cli, namespace, group):
     wait_until(lambda: group.get("a") is None)
 
 
+def test_expire_command_changes_the_ttl_of_a_trace(run_cli, namespace, group):
+    group.commit(appends={"log": [b"1"]})
+    for text, expected in [("1d", DAY), ("none", None)]:
+        run_cli("expire", f"{namespace}/group/log", text)
+        assert list_ttls(group) == {"log": expected}
+    run_cli("expire", f"{namespace}/group/log", "1ns")
+    wait_until(lambda: list_ttls(group) == {})
+
+
 def test_export_keeps_ttls_which_start_after_the_import(run_cli, client, group, tmp_path):
     group.commit(puts={f"{index:04}": Put(b"1", ttl=DAY) for index in range(2500)})
     group.commit(puts={"plain": b""}, appends={"log": [b"1"] * 9000}, ttls={"log": 2 * DAY})

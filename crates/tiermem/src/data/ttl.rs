@@ -1,10 +1,12 @@
 //! `expire`, and the TTLs of objects in the arguments and the output of other commands.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use tiermem_client::Kind;
 use tiermem_client::api::Object;
+use tiermem_proto::round_up_to_microseconds;
 
 use crate::address::Address;
 use crate::connection::Connection;
@@ -50,12 +52,22 @@ impl ExpireArguments {
         let snapshot = group.read().metadata(name).no_touch().await?;
         let object = snapshot.objects.get(name).ok_or_else(|| self.address.report_absent())?;
         let commit = group.commit().set_ttl(name, self.ttl.0);
-        // The commit would skip an object that has expired since the read. Appends change the version of
-        // a trace, so a busy one has no such condition.
-        let commit = match object.kind() {
-            tiermem_client::Kind::Trace => commit,
-            _ => commit.if_object_version(name, object.version),
-        };
-        print_line(commit.await?.version)
+        // The commit skips an object that has expired since the read.
+        if object.kind() != Kind::Trace {
+            return print_line(commit.if_object_version(name, object.version).await?.version);
+        }
+        // Appends would fail that condition, so a second read checks the result for a trace.
+        let start_time = Instant::now();
+        let version = commit.await?.version;
+        let snapshot = group.read().metadata(name).no_touch().await?;
+        match snapshot.objects.get(name) {
+            Some(trace) => ensure!(
+                trace.ttl_us == self.ttl.0.map_or(0, round_up_to_microseconds),
+                "another client has replaced the trace {name:?} or changed its TTL"
+            ),
+            None if self.ttl.0.is_some_and(|ttl| ttl <= start_time.elapsed()) => {}
+            None => return Err(self.address.report_absent()),
+        }
+        print_line(version)
     }
 }
