@@ -75,6 +75,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Search](design/search.md)
 - [Scrubbing the index, the Raft log and packs](design/scrub.md)
 - [Density: 50 million entries on a node](design/density.md)
+- [The block size of the index](design/index-block-size.md)
 - [Commits on a nearly full NVMe tier](design/space-pressure.md)
 - [Format 4 and cluster versions](design/cluster-versions.md)
 - [Serving only at cluster versions 7 and 8](design/served-versions.md)
@@ -92,8 +93,6 @@ requirements, and a *model tester* is a language model that tested code which it
 - [One reconciler, and the cost of an idle node](design/reconciler.md)
 - [I/O scheduler](design/io-scheduler.md)
 - [Where the time goes](design/where-the-time-goes.md)
-- [The main job on 300 machines](design/full-size.md)
-- [The time of a build and of CI](design/build-time.md)
 - [The benchmark of a cooling wave, and its baseline](design/cooling-wave-benchmark.md)
 - [Demotion waves](design/wave.md)
 - [What slow commits wait for in a wave](design/wave-stalls.md)
@@ -176,6 +175,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The TypeScript package](design/typescript-package.md)
 - [The MCP server and the Claude session store](design/mcp-and-claude-store.md)
 - [Framework adapters](design/framework-adapters.md)
+- [An adapter owns objects, not groups](design/own-objects.md)
 - [Storage, recall and maintenance costs of the LangGraph adapters](design/adapter-costs.md)
 - [Faults that users found in the framework adapters](design/adapter-faults.md)
 - [A session compaction is one commit, or it is refused](design/session-atomic-compaction.md)
@@ -218,12 +218,12 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The cost of single operations](design/operation-costs.md)
 - [What the fixes cost](design/cost-of-the-fixes.md)
 - [Runs on separate machines](design/separate-machines.md)
+- [The main job on 300 machines](design/full-size.md)
+- [The time of a build and of CI](design/build-time.md)
 
 ## Reviews of the code and the documents
 
 - [Design review](design/design-review.md)
-- [An adapter owns objects, not groups](design/own-objects.md)
-- [The block size of the index](design/index-block-size.md)
 - [Splitting the node into crates](design/crate-split.md)
 - [Review of the caveats](design/caveat-review.md)
 - [Contradictions between the brief and the documents](design/contradictions.md)

@@ -4,7 +4,7 @@ acfe92bb ran on 300 VMs with 2 vCPUs and 8 GiB each, in three zones, with 600 sh
 archive services and 24 load generators had their own VMs with 4 vCPUs. Each figure is from one run. **No answer was wrong, and every final read that ended was complete.**
 
 The machines are noisy. Their hosts withheld 12% of the CPU time on average, and over 29% on a tenth of them. The network is a tunnel that uses the nodes' CPUs, has
-a round trip of 3 ms, and delays the first packet to a new peer. A node held 0.3 to 2.3 GB of live data, not the 1.67 TB of the brief. The waves are uploads (fresh to warm).
+a round trip of 3 ms, and delays the first packet to a new peer. A node held 0.3 to 2.3 GB of live data, not the required 1.67 TB. The waves are uploads (fresh to warm).
 
 ```sh
 tiermem-bench scale --slice $I/24 --run-name a --groups 240000 --rate 5000 --duration 130s --window 5s --wave-size 600GB --wave-after 40s --probes 4800 --tcp-reference ...
@@ -19,7 +19,7 @@ A script sampled the counters of the kernel on each machine, and the shares come
 | | A: 64 archive services | B: 8 services |
 |---|---|---|
 | Wave | About 650 GB | 75 GB |
-| Limit: its bytes over the rate that the archive sustained at first | At most 63 s (10.3 GB/s for 15 s); 16 s at the brief's 139 MB/s a node | At most 35 s (2.2 GB/s for 16 s, with 42% of its CPUs idle) |
+| Limit: its bytes over the rate that the archive sustained at first | At most 63 s (10.3 GB/s for 15 s); 16 s at the target of 139 MB/s a node | At most 35 s (2.2 GB/s for 16 s, with 42% of its CPUs idle) |
 | Duration | **It never ended.** 167 GB were uploaded in 30 s, 9 GB of them were kept, and nothing followed in 5 minutes. | **73 s** |
 | Half of the machines; 90%; the last | Not reached | 49; 61; 73 s |
 | CPUs: user; kernel; tunnel; withheld; idle, in % (B: up to the 90%) | 14; 5; 9; 14; 49 | 8; 4; 7; 12; 62 |

@@ -53,8 +53,8 @@ A HEAD for each pack replaces the [shared listing](upload-requests.md) and its w
 
 ## Results
 
-These are single runs of `wave_collapse.py` with 24 nodes and 96 packs, on a busy machine. "After" has the [service IDs](archive-services.md), but not yet the limiter, and is a development build.
-The bandwidth permits 7.2 s. Figures marked * are from the earlier analysis of acfe92bb.
+These are single runs of an upload wave with 24 local nodes and 96 packs, on a busy machine. "After" has the [service IDs](archive-services.md), but not yet the limiter, and is a development build.
+The bandwidth permits 7.2 s. Figures marked * are from earlier runs of acfe92bb.
 
 | Case | Before | After |
 |---|---|---|

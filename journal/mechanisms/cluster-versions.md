@@ -31,7 +31,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | Attachments | [Attached payloads](../../docs/internals/formats.md#commit-entries), their rows without bytes in the table 70, and the records of their entries in segments; locations of lost copies, whose boot ID is all ones; the node row `'a'`; the peer calls `FindAttachedCopies` and `CollectLocations` |
 | Compaction | The peer call `GetDeviceSpace` |
 | Claims | The control command `RotateClaim`, and the `retired_claims` that it keeps in the cluster map; the peer call `CreateHold` |
-| TTL stamps | The shard command `StampTtls`, the table `UnstampedGroups`, `ttl_mark` of a group, `ttl_change_counter` of a namespace and `stamp_cursor` of the shard row. Commits and changes of a TTL set the marks. |
+| TTL stamps | The shard command `StampTtls`, the table `UnstampedTtls`, `ttl_mark` of a group, `ttl_change_counter` of a namespace and `stamp_cursor` of the shard row. Commits and changes of a TTL set the marks. |
 | Search | The field 3 of a put in a tagged entry, and the shard command `StoreSearchPages`; the table `SearchPages`, `document` of a value, `search_field_size` of a payload and `search` of a group. The first payload of such a value begins with a `SearchFields` message. An index page starts with its own version; one of another version is ignored. |
 | Compression | [Compressed payloads](../../docs/internals/formats.md#compressed-payloads): `uncompressed_size` in the entry and the row of a payload, `uncompressed_sizes` of `ReplaceTrimmedPayloads`, and `savings` of the group and shard rows |
 | Erasure | The step `RecordArchivePass`, and a second row of the table `Erasure` with the bounds of that pass |

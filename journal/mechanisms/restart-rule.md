@@ -35,7 +35,7 @@ voter. Those two have every committed entry, so the restarted one catches up fro
 and not applied, a quorum must satisfy both rules. The core ends when another voter is active again.
 
 A core outlasts the replacement of a voter, and can start during it. A quorum then needs a majority of each half, in any recovery state, and the core ends once each half has
-another active voter. If the replaced voter is in the core, its successor takes its place first. Before cluster version 7, the core ends before the replacement.
+another active voter. If the replaced voter is in the core, its successor takes its place first.
 
 For these rules, and for the choice of a leader's successor, a voter is active only while it responds to the leader. It is not once it has lacked entries for 5 s without acknowledging any.
 
