@@ -84,5 +84,3 @@ A split accepts halves as uneven as 1 to 9 to keep its boundary short. The bound
 cargo test -p tiermem --test cluster erasure::           # searches the disks of real processes
 cargo test -p tiermem-verify --test scenarios erasure::  # crashes, migrations and outages
 ```
-
-## Older cluster versions

@@ -63,14 +63,12 @@ A change of the target of a namespace or a kind reaches 128 groups in its own lo
 
 Neighboring payloads share a GET of up to 16 MiB, and a large value takes parallel GETs of 4 MiB.
 Concurrent readers and the promotion share a GET, also after it has ended, while one of them still has
-its bytes. A slow GET is repeated once, within a budget of a tenth of all GETs.
+its bytes. A slow GET of a client is [hedged](archive.md#requests-of-a-node).
 
 A read of a warm payload also goes to the archive if its holder fails, has been silent for 300 ms, or
-has not answered after 2 s plus 10 ms for each MB.
+has not answered after 2 s plus 10 ms for each MB. If that holder [has stalled](slow-nodes.md#stalled-holders), it goes there after 100 ms.
 
 ## TTL stamps
-
-The [TTL of an object](../design/object-ttls.md) uses the same stamps. Its expiry entry names no object, and deletes the first due ones of an index.
 
 A commit or a change of the TTL only marks the group as *unstamped*, and such a group does not expire. Up to five times a second, the leader reads the clocks of a quorum
 and commits that time, the *stamp*, as the start for all groups that were marked before.
@@ -81,6 +79,8 @@ A commit that precedes that entry keeps the whole group; one that follows create
 group therefore stays readable until shortly after its TTL, or while its shard has no leader. The TTL of a
 namespace also waits while the [first shard](../../docs/internals/architecture.md#splits) of that namespace has none.
 The deletion follows the [cluster time](../../docs/operations/clocks.md). `time_scale` does not affect it, and two wrong clocks cannot make it early.
+
+The [TTL of an object](../design/object-ttls.md) uses the same stamps. Its expiry entry names no object, and deletes the first due ones of an index.
 
 ## Damping
 
@@ -133,7 +133,7 @@ repacked as it goes cold; no payload is repacked twice. A part is not repacked.
 | 7 | Pack compaction | Reads and writes |
 
 The first three fence a less urgent attempt on the same group; the others wait. Each kind has its own
-loop. After a failed upload, automatic uploads pause for 0.2 s, doubling up to 8 s.
+loop. After a failed upload, automatic uploads pause for a quarter of the time for which they have failed, from 0.2 s to 8 s.
 
 The [limiter](archive.md#requests-of-a-node) of each archive service slows down all but moves and promotions while that service is congested.
 

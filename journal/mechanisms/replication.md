@@ -64,7 +64,6 @@ In these cases, a commit takes two rounds, and writes its *payloads first*:
 | A write of the leader has taken 0.5 s within the last 5 s. | Only this path can avoid the disk of the leader. |
 | The leader has [applied entries early](#early-apply). | The same. |
 | The node leads over 1,600 commits/s, and its tasks run on the [pool](runtime.md). | The entry with the locations costs [a tenth of the peak rate](../design/saturation.md). |
-| The shard is below [cluster version](../../docs/internals/formats.md#cluster-version) 6. | Older builds know no attachments. |
 
 The leader and two other members then fsync the payloads, and a member that fails or is late is replaced by the next one.
 The entry has only the ID, checksum and locations of each payload. If a holder has restarted in between, the entry has no

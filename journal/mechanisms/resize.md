@@ -2,7 +2,7 @@
 
 These are the internal rules and thresholds behind [the manual's page](../../docs/operations/resize.md).
 
-Before `upgrade finalize`, a node joins without waiting for the archive. After a join, the control group has:
+After a join, the control group has:
 
 1. Split shards until there are two for each node. A cluster that was created with fewer keeps its ratio.
 2. Moved replicas from nodes above the mean to nodes below it. Their local payload copies follow;

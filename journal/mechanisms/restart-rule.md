@@ -69,5 +69,3 @@ After an interruption, the nodes adopt the loss if its coordinator has stored it
 The survivors may also have missed nodes that have joined, and those could be a quorum. They learn of them from their heartbeats. Without a control
 leader, the command also reads the node names in the [claim](../../docs/internals/formats.md#claims). If neither shows such a quorum, the survivors
 exit when it calls them.
-
-Floors need [cluster version](../../docs/internals/formats.md#cluster-version) 5.
