@@ -83,6 +83,33 @@ async fn archive_inline_object(scenario: &Scenario) -> Result<()> {
     check_inline_object(scenario).await
 }
 
+/// Moves a group to the archive while the write-back of its inline or attached payload is suspended.
+pub async fn archive_during_write_back(scenario: &Scenario, is_inline: bool) -> Result<()> {
+    let breakpoint = scenario.breakpoints.set("WriteBack.before_copies");
+    match is_inline {
+        true => put_inline_object(scenario, "value", "inline bytes").await?,
+        false => scenario.put_object("value", "inline bytes").await?,
+    }
+    let hit = breakpoint.wait_for_hit().await?;
+    let service = scenario.get_service(scenario.find_leader()?)?;
+    let (namespace, group, tier) = ("inline".into(), "group".into(), Tier::Archive.into());
+    let request = api::MoveRequest { namespace, group, tier };
+    let resume_write_back = async {
+        sleep_seconds(2).await;
+        scenario.cluster.audit_replicas()?;
+        ensure!(scenario.count_unlocated_payloads() == 1, "the payload has locations");
+        ensure!(scenario.list_stored_packs().is_empty(), "a pack precedes the write-back");
+        drop(hit);
+        Ok(())
+    };
+    let move_group = async { Ok(service.move_group(DEFAULT_TENANT, &request).await?) };
+    tokio::try_join!(resume_write_back, move_group)?;
+    let payloads = scenario.cluster.list_live_payloads();
+    ensure!(payloads.iter().all(|(_, payload)| payload.is_cold()), "payloads={payloads:?}");
+    scenario.cluster.audit_replicas()?;
+    check_inline_object(scenario).await
+}
+
 impl Scenario {
     pub fn count_unlocated_payloads(&self) -> usize {
         self.cluster

@@ -137,10 +137,15 @@ fn script_catches_leaked_inline_row() -> Result<()> {
     })
 }
 
+/// A migration can copy an attached payload, but not an inline one, whose bytes are only in its row.
 #[test]
 fn script_catches_migrated_inline_payload() -> Result<()> {
-    let run = || run_inline_script(inline_commits::archive_inline_payloads);
-    check_run(Bug::MigratedInlinePayload, "live_bytes of Pack", run)
+    for (is_inline, expected) in [(false, "unlocated_bytes"), (true, "cannot move")] {
+        let script =
+            async |s: &Scenario| inline_commits::archive_during_write_back(s, is_inline).await;
+        check_run(Bug::MigratedInlinePayload, expected, || run_inline_script(script))?;
+    }
+    Ok(())
 }
 
 #[test]
