@@ -1,6 +1,7 @@
 # ERASE-35: the erasure of segments waits for uploads
 
-One cause is fixed. ERASE-35 stays open on saturated cores, and during [an upgrade from f5579644](#the-upgrade-from-f5579644).
+One cause is fixed. ERASE-35 stays open on saturated cores, and for a node that restarts often (`restarted_follower_resumes_its_pass`).
+The causes in [an upgrade from f5579644](#the-upgrade-from-f5579644) ended with cluster version 5, and their script and scenario are deleted.
 
 ## Evidence
 

@@ -24,3 +24,6 @@ and an even selection of the others. `--accept-data-loss` skips the check.
 Take a source of version 4 with one service, and one that then got a second service, which received every later object. The first service has the same objects in both cases, and the
 [attempt](../attempts/backup-36-released-backup-without-a-service.md) produced that archive on real processes. With `--archive-service-count 1`, the command has the same arguments too. It must restore the first case,
 so it restores the second. The refusal that keeps the data is the demand for the count; no rule can check the operator's answer. `restore_refuses_too_low_a_count_of_unregistered_services` stays an expected failure.
+
+The scenarios above were deleted with cluster version 4. `test_restore_refuses_an_unrecorded_service_without_its_volume` and the expected failure
+`test_restore_with_too_low_a_service_count_loses_nothing` replace them, with the fixture `release-4`.

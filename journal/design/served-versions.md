@@ -71,9 +71,8 @@ Each of these ran once from acfe92bb to a development build, and passed: `tierme
 
 - The order of the terms in the statistics of a text search is that of version 6, because acfe92bb sends it. It can go with version 7.
 - The clients still check the version of a node before they send search fields, since an old node would drop them.
-- The simulation can no longer create a cluster that serves at version 4. So BACKUP-36 has lost its three scenarios, one of them its expected failure, and ERASE-35 its expected failure at version 5.
-  The fixture `release-4` still checks two refusals of that restore.
-- No scenario splits a shard that has inline rows, which only version 5 permits. Their write-back, snapshots, power cuts and reads are tested with entries that the scenario proposes itself.
+- The simulation can no longer create a cluster that serves at version 4. The restores of BACKUP-36 therefore use the fixture `release-4`.
+- No scenario splits a shard that has inline rows, which only version 5 permits; a test of the state machine does. Their write-back, snapshots, power cuts and reads are tested with entries that the scenario proposes itself.
 - No fixture has an unfinished accepted loss of version 4. A scenario stores the same declarations in a cluster of the present version.
 - ADAPTER-139 stays open for clusters that an earlier release has repaired at version 5, since that repair left no trace.
 

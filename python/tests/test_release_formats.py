@@ -1,8 +1,10 @@
 """The directories, the backup and the export of a release open whole."""
 
 import json
+import os
 import shutil
 import subprocess
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from cluster import find_base_port, run_cluster, run_command, wait_until
@@ -73,6 +75,60 @@ def test_backup_is_restored(expected, tmp_path, request):
             assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["backup"]
             check_documents(endpoints, expected)
             run_command("upgrade", "finalize", "--endpoints", endpoints)
+
+
+def move_latest_backup(archive_directory, target_directory):
+    """Move the second backup of shard 5 of `release-4` to the directory of another service."""
+    bucket, key = "buckets/tiermem", b"/backups/shard-5/00000000000000000010-"
+    (path,) = (path for path in (archive_directory / bucket).iterdir() if key in path.read_bytes())
+    (target_directory / bucket).mkdir(parents=True)
+    shutil.copy(archive_directory / "ARCHIVE_FORMAT", target_directory)
+    shutil.move(path, target_directory / bucket)
+
+
+@contextmanager
+def start_empty_nodes(directory, archive_directories):
+    """Run five nodes with a service for each of `archive_directories`, and yield the endpoints."""
+    base_port = find_base_port()
+    endpoints = [f"127.0.0.1:{port}" for port in list_ports(base_port)]
+    services = {f"127.0.0.1:{base_port + 23 - i}": p for i, p in enumerate(archive_directories)}
+    servers = [("archive", address, path, []) for address, path in services.items()]
+    for index, endpoint in enumerate(endpoints):
+        options = ["--name", f"new-{index}", "--archive", ",".join(services)]
+        servers.append(("node", endpoint, directory / f"new-{index}", options))
+    with ExitStack() as stack:
+        for role, address, path, options in servers:
+            command = [os.environ["TIERMEM_BINARY"], role, "run", "--listen", address, *options]
+            process = stack.enter_context(subprocess.Popen([*command, "--data-dir", path]))
+            stack.callback(process.kill)
+        yield ",".join(endpoints)
+
+
+def restore_backup(endpoints, service_count):
+    options = ["--archive-service-count", service_count, "--timeout", "60s"]
+    run_command("restore", "--endpoints", endpoints, *options)
+
+
+@pytest.mark.parametrize("expected", ["release-4"], indirect=True)
+def test_restore_refuses_an_unrecorded_service_without_its_volume(expected, tmp_path):
+    archive_directory, volume = tmp_path / "cluster/archive", tmp_path / "volume"
+    move_latest_backup(archive_directory, volume)
+    with start_empty_nodes(tmp_path / "a", [archive_directory, tmp_path / "empty"]) as endpoints:
+        with pytest.raises(subprocess.CalledProcessError) as refusal:
+            restore_backup(endpoints, 2)
+        assert "only 1 of the archive services" in refusal.value.stderr
+    with start_empty_nodes(tmp_path / "b", [archive_directory, volume]) as endpoints:
+        restore_backup(endpoints, 2)
+        assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["backup"]
+
+
+@pytest.mark.xfail(reason="BACKUP-36", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("expected", ["release-4"], indirect=True)
+def test_restore_with_too_low_a_service_count_loses_nothing(expected, tmp_path):
+    move_latest_backup(tmp_path / "cluster/archive", tmp_path / "volume")
+    with start_empty_nodes(tmp_path, [tmp_path / "cluster/archive"]) as endpoints:
+        restore_backup(endpoints, 1)
+        assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["backup"]
 
 
 def test_export_is_imported(expected, tmp_path):

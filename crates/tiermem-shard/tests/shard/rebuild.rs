@@ -163,6 +163,18 @@ fn activation_deletes_the_inline_payloads_that_a_repair_at_version_4_has_left() 
     assert_eq!(count_deletions(&shard), previous_count + 1);
 }
 
+/// No row of version 4 shows whether a discarded history has left writes in the archive.
+#[test]
+fn conversion_from_version_4_records_the_deletion_of_foreign_and_dropped_writes() {
+    for (version, expected_count) in [(ClusterVersion(4), 2), (ClusterVersion::V5, 0)] {
+        let mut shard = Shard::new();
+        shard.apply(Command::ActivateVersion(version));
+        shard.apply(Command::ActivateVersion(ClusterVersion::MIN_SERVED));
+        let deletion_count = erasure::get_erasure(&*shard.snapshot()).unwrap().deletion_count;
+        assert_eq!(deletion_count, expected_count, "version={version}");
+    }
+}
+
 #[test]
 fn restore_deletes_the_inline_payloads_that_a_repair_at_version_4_has_left() {
     let mut shard = create_repaired_shard(ClusterVersion(4));

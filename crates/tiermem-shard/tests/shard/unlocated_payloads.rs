@@ -1,6 +1,8 @@
 //! Payloads whose bytes arrive in their commit. The fixture verifies the rows after each command.
 
 use bytes::Bytes;
+use tiermem_proto::boundary::encode_after_group;
+use tiermem_proto::codec::version::ClusterVersion;
 
 use crate::fixture::*;
 
@@ -139,7 +141,7 @@ fn deletions_remove_the_bytes() {
 #[test]
 fn attached_payload_blocks_a_split_until_its_lost_copies_are_recorded() {
     let (mut shard, group) = (Shard::new(), create_key("n", "g"));
-    shard.apply(Command::ActivateVersion(codec::version::ClusterVersion::V6));
+    shard.apply(Command::ActivateVersion(ClusterVersion::V6));
     let mut commit = build_inline_commit(&mut shard, &group, &[("a", "data")]);
     commit.operations[0].get_payloads_mut()[0].inline_data = None;
     assert!(matches!(shard.write(&commit), WriteOutcome::Applied { .. }));
@@ -148,4 +150,34 @@ fn attached_payload_blocks_a_split_until_its_lost_copies_are_recorded() {
     shard.apply(build_write_back(&shard, &[locate_on_node(1), lost[0], lost[1]]));
     assert!(can_split(&*shard.snapshot(), &shard.membership, &[0x80]).unwrap());
     assert_eq!(query::get_shard(&*shard.snapshot()).unwrap().damaged_file_count, 2);
+}
+
+#[test]
+fn relocation_skips_an_inline_payload() {
+    let (mut shard, group) = (Shard::new(), create_key("n", "g"));
+    commit_inline(&mut shard, &group, &[("a", "data")]);
+    let (epoch, expected) = (shard.begin_migration(&group), shard.list_payloads(&group));
+    shard.relocate(&shard.build_relocation(epoch, &group, &[locate_in_pack(epoch)], &[])).unwrap();
+    assert_eq!(shard.list_payloads(&group), expected);
+    assert_eq!(list_inline_data(&shard), ["data"]);
+}
+
+/// Only cluster version 5 splits a shard with inline rows, and a log can still have such an entry.
+#[test]
+fn each_half_of_a_split_at_version_5_keeps_its_inline_payloads() {
+    for (half, expected) in [(Half::Lower, "lower"), (Half::Upper, "upper")] {
+        let (mut shard, key) = (Shard::new(), encode_after_group(&create_key("n", "lower")));
+        shard.apply(Command::ActivateVersion(ClusterVersion::V5));
+        for name in ["lower", "upper"] {
+            commit_inline(&mut shard, &create_key("n", name), &[("a", name)]);
+        }
+        assert!(can_split(&*shard.snapshot(), &shard.membership, &key).unwrap());
+        shard.apply(Command::KeepHalf { half, key });
+        shard.apply(Command::ActivateVersion(ClusterVersion::MIN_SERVED));
+        shard.collect_garbage();
+        assert_eq!(list_inline_data(&shard), [expected]);
+        shard.apply(build_write_back(&shard, &[1, 2, 3].map(locate_on_node)));
+        assert!(list_unlocated_payloads(&shard).is_empty());
+        assert_eq!(shard.audit().live_payload_count, 1);
+    }
 }

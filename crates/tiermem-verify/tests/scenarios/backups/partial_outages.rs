@@ -183,7 +183,6 @@ fn restore_refuses_an_archive_without_one_of_its_services() -> Result<()> {
     })
 }
 
-/// The archive of a build of cluster version 4 has no objects below `services/`.
 /// BACKUP-54
 #[test]
 fn accepted_loss_of_an_archive_service_restores_earlier_backups() -> Result<()> {

@@ -80,6 +80,42 @@ fn new_leader_resumes_the_pass() -> Result<()> {
     })
 }
 
+/// Deletes a group every 3 s, and checks the pass of a follower, which may restart before each deletion.
+fn check_deadline_of_follower(restarts_follower: bool) -> Result<()> {
+    run_script_once(create_deadline_options(90), async |scenario| {
+        write_warm_groups(scenario).await?;
+        let (cluster, machine) = (&scenario.cluster, scenario.list_followers()?[0]);
+        let text = format!("node {} ", cluster.get_machine(machine).name());
+        let start_time = Instant::now();
+        while start_time.elapsed() < Duration::from_secs(120) {
+            if restarts_follower {
+                cluster.power_off(machine);
+                cluster.power_on(machine);
+                cluster.wait_until_rejoined(Duration::from_secs(20)).await?;
+            }
+            scenario.write_turn(0).await?;
+            scenario.delete_group(0).await?;
+            sleep_seconds(3).await;
+            let reports = cluster.collect_statuses().into_iter().flat_map(|status| status.scrub);
+            let problem = reports.flat_map(|scrub| scrub.problems).find(|p| p.contains(&text));
+            ensure!(problem.is_none(), "problem={problem:?}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn follower_meets_a_deadline_of_90_seconds() -> Result<()> {
+    check_deadline_of_follower(false)
+}
+
+/// A node records only the end of its pass, which takes longer than the time between the restarts.
+#[test]
+#[should_panic(expected = "erasure is behind its deadline")] // ERASE-35
+fn restarted_follower_resumes_its_pass() {
+    check_deadline_of_follower(true).unwrap();
+}
+
 /// Deletes one of two objects that share a pack. `request_migration` then keeps their group busy, at
 /// intervals that are shorter than a request to the archive.
 fn check_deadline_of_busy_group(
