@@ -31,6 +31,7 @@ acfe92bb ran with three archive services, while a client appended and moved grou
 | `new_leader_resumes_the_pass_at_version_5` | That cause of ERASE-35 is gone. The script for an old leader passes with acfe92bb, so it showed nothing. A restarted node still repeats its pass. | `restarted_follower_resumes_its_pass`, with a control; the script is deleted |
 | `both_halves_of_a_split_write_their_payloads_back` | A stored log can have such a split. | `each_half_of_a_split_at_version_5_keeps_its_inline_payloads` |
 | `older_copy_at_version_4_erases_…` | The activation still records those deletions. | `conversion_from_version_4_records_…` checks the records, but not the erasure of such packs |
+| Three tests of the file headers and gaps of format 5 | The reader still has that code. The other deleted log tests used the deleted writer. | Restored for the reader |
 | `loss_at_version_4_keeps_the_dropped_backups_…`, `child_of_a_split_at_version_4_…` | No loss is accepted by the rules of version 4 any more, but converted data can have the state of one. | Not replaced |
 
 ### `script_catches_migrated_inline_payload`
@@ -45,4 +46,3 @@ and catches the bug with both kinds. `relocation_skips_an_inline_payload` covers
 
 - An archive service was appended by a rolling restart, within seconds of a restart of all nodes. In 2 of 12 such runs of this build, and in none of 8 of acfe92bb, the first node stayed unhealthy with `copy_unverified`
   until the leaders of the shards had the new list, because their listings failed. `node restart` would wait there.
-- The log tests that were deleted with the writer of format 5 were reviewed only by name.

@@ -17,6 +17,7 @@ use crate::log::{LogWrite, StoredLogs};
 use crate::{Result, StorageError};
 
 const FIRST_APPEND_FILE: &str = "0000000000000001.raftlog";
+const FIRST_REWRITE_FILE: &str = "0000000000000001.rewrite";
 /// Small files and rarely written groups make the engine copy entries and purge truncations.
 const FILE_BYTES: u64 = 8 << 10;
 
@@ -130,4 +131,59 @@ fn stray_file_is_ignored_or_named() {
         fs::remove_file(directory.path().join(name)).unwrap();
         assert_eq!(count_entries(directory.path()), Ok(3), "{name}");
     }
+}
+
+#[test]
+fn unsynced_file_header_is_not_corruption() {
+    let version_1_header = [&FILE_HEADER[..FILE_HEADER.len() - 9], &[1]].concat();
+    let cases: [(&str, &[u8]); 4] = [
+        ("empty", b""),
+        ("only allocated", &[0; 69]),
+        ("partial", &version_1_header[..20]),
+        ("already recovered by format 3", &version_1_header),
+    ];
+    for (case_name, content) in cases {
+        let directory = create_log(&[true]);
+        fs::write(directory.path().join(FIRST_REWRITE_FILE), content).unwrap();
+        assert_eq!(count_entries(directory.path()), Ok(3), "case: {case_name}");
+
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(FIRST_APPEND_FILE), content).unwrap();
+        assert_eq!(read_logs(directory.path()), Ok(StoredLogs::new()), "case: {case_name}");
+    }
+}
+
+/// Writes three entries, and moves them to a new rewrite file. Also returns the deleted first one.
+fn create_rewritten_log() -> (tempfile::TempDir, Vec<u8>) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = EngineWriter::create(directory.path(), FILE_BYTES);
+    let first_content = fs::read(directory.path().join(FIRST_REWRITE_FILE)).unwrap();
+    for index in 1..=3 {
+        let write = LogWrite::Append(create_entries(index..index + 1, 1));
+        writer.write_batch(vec![(SHARD, write)], true);
+        writer.engine.purge_manager().must_rewrite_append_queue(None, None);
+        writer.engine.purge_manager().must_rewrite_rewrite_queue();
+    }
+    (directory, first_content)
+}
+
+#[test]
+fn damaged_header_before_rewritten_entries_is_corruption() {
+    let (directory, _) = create_rewritten_log();
+    let paths = fs::read_dir(directory.path()).unwrap().map(|file| file.unwrap().path());
+    let path = paths.filter(|path| path.extension() == Some("rewrite".as_ref())).max().unwrap();
+    let mut content = fs::read(&path).unwrap();
+    content[0] ^= 1;
+    fs::write(&path, &content).unwrap();
+    assert!(matches!(read_logs(directory.path()), Err(StorageError::Corrupt(_))));
+    assert_eq!(fs::read(&path).unwrap(), content);
+}
+
+#[test]
+fn rewrite_file_before_a_gap_is_ignored() {
+    let (directory, first_content) = create_rewritten_log();
+    let path = directory.path().join(FIRST_REWRITE_FILE);
+    assert!(!path.exists());
+    fs::write(path, first_content).unwrap();
+    assert_eq!(count_entries(directory.path()), Ok(3));
 }
