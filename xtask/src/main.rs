@@ -6,6 +6,7 @@ mod release;
 mod test_suites;
 mod typescript;
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -25,6 +26,8 @@ enum Task {
     Check,
     /// Run every Rust, Python and TypeScript test.
     Test,
+    /// Build all that `test` runs.
+    BuildTests,
     /// Run the scripts of all fixed bugs in parallel. It needs root; see
     /// docs/internals/testing.md.
     Regressions(regressions::Options),
@@ -73,6 +76,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Check => run_quick_checks(),
         Task::Test => test_suites::run_all_suites(),
+        Task::BuildTests => test_suites::build_tests().map(drop),
         Task::Regressions(options) => regressions::run_regression_scripts(&options),
         Task::Release(options) => release::build_release(options),
         Task::TestPython { pytest_arguments } => test_python(&pytest_arguments),
@@ -97,7 +101,6 @@ fn run_quick_checks() -> Result<()> {
 }
 
 fn test_python(pytest_arguments: &[String]) -> Result<()> {
-    // The development profile shares its artifacts with the Rust tests.
     install_package(&DEVELOPMENT_EXTRAS, "dev")?;
     // Unlike `python -m pytest`, the script imports the installed package and not its source.
     run_command(
@@ -143,15 +146,13 @@ fn run_with_servers(interpreter_and_script: [&str; 2], script_arguments: &[Strin
 
 /// Builds the Python package with the Cargo profile `profile`, and installs it with `extras`.
 fn install_package(extras: &[&str], profile: &str) -> Result<()> {
-    create_virtual_environment()?;
-    run_command(&mut create_install_command(extras, profile))
-}
-
-fn create_install_command(extras: &[&str], profile: &str) -> Command {
+    let _lock = lock_virtual_environment()?;
     let mut command = create_python_command("pip");
     command.args(["install", "--quiet", &format!(".[{}]", extras.join(","))]);
     command.env("MATURIN_PEP517_ARGS", format!("--profile {profile}"));
-    command
+    // The package resolves other features than the workspace, so it shares few artifacts with it. In
+    // its own directory, it need not wait for the lock of another build.
+    run_command(command.env("CARGO_TARGET_DIR", get_repository_root().join("target/python")))
 }
 
 fn run_linters() -> Result<()> {
@@ -223,7 +224,7 @@ fn build_artifacts(build: &mut Command) -> Result<Vec<Artifact>> {
 }
 
 fn install_development_requirements() -> Result<()> {
-    create_virtual_environment()?;
+    let _lock = lock_virtual_environment()?;
     let requirements = read_development_requirements()?;
     run_command(create_python_command("pip").args(["install", "--quiet"]).args(requirements))
 }
@@ -244,13 +245,19 @@ fn read_development_requirements() -> Result<Vec<String>> {
     Ok(requirements)
 }
 
-fn create_virtual_environment() -> Result<()> {
+/// Creates the virtual environment unless it exists. No other task installs into it while the returned
+/// file is open.
+fn lock_virtual_environment() -> Result<File> {
     let directory = get_python_directory().join(".venv");
-    if directory.join("bin/pip").exists() {
-        return Ok(());
+    std::fs::create_dir_all(&directory)?;
+    let lock = File::create(directory.join("install.lock"))?;
+    lock.lock()?;
+    if !directory.join("bin/pip").exists() {
+        run_command(Command::new("python3").args(["-m", "venv"]).arg(directory)).context(
+            "Python 3.11 or newer is needed, with its venv module (Debian: python3-venv)",
+        )?;
     }
-    run_command(Command::new("python3").args(["-m", "venv"]).arg(directory))
-        .context("Python 3.11 or newer is needed, with its venv module (Debian: python3-venv)")
+    Ok(lock)
 }
 
 fn get_repository_root() -> &'static Path {

@@ -12,15 +12,14 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    DEVELOPMENT_EXTRAS, build_artifacts, create_cargo_command, create_command,
-    create_install_command, create_python_command, create_virtual_environment,
-    get_python_directory,
+    Artifact, DEVELOPMENT_EXTRAS, build_artifacts, create_cargo_command, create_command,
+    create_python_command, get_python_directory, install_package,
 };
 
 /// Each suite runs its own tests in parallel too, so a machine with fewer cores runs one at a time.
-const CORES_PER_SUITE: usize = 8;
+const CORES_PER_SUITE: usize = 4;
 /// A script of a known issue runs one cluster.
-const SCRIPTS_PER_SUITE: usize = 4;
+const SCRIPTS_PER_SUITE: usize = 2;
 /// Each of their tests starts a cluster without a permit, so the thread count is the limit.
 const UNLIMITED_CLUSTER_SUITES: [&str; 3] =
     ["tiermem/tests/benchmarks.rs", "tiermem/tests/chaos.rs", "tiermem-server/src/lib.rs"];
@@ -66,14 +65,21 @@ fn run_suites(suites: Vec<Suite>, job_count: usize) -> Vec<String> {
     })
 }
 
+/// Builds the Rust tests and the programs that they start, and installs the Python package meanwhile.
+pub fn build_tests() -> Result<Vec<Artifact>> {
+    std::thread::scope(|scope| {
+        let installation = scope.spawn(|| install_package(&DEVELOPMENT_EXTRAS, "dev"));
+        let artifacts =
+            build_artifacts(create_cargo_command().args(["test", "--workspace", "--no-run"]));
+        installation.join().expect("the installation does not panic").and(artifacts)
+    })
+}
+
 /// Builds the tests, and lists their suites with the slowest ones first. The second result runs the
 /// scripts of the known issues.
 fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suite)> {
-    create_virtual_environment()?;
-    let artifacts =
-        build_artifacts(create_cargo_command().args(["test", "--workspace", "--no-run"]))?;
     let (mut tests, programs): (Vec<_>, Vec<_>) =
-        artifacts.into_iter().partition(|artifact| artifact.profile.test);
+        build_tests()?.into_iter().partition(|artifact| artifact.profile.test);
     let binary = programs.iter().find(|program| program.executable.ends_with("tiermem"));
     let binary = binary.context("cargo test reported no executable named tiermem")?;
     let create_pytest_command = |process_count: usize| {
@@ -82,11 +88,10 @@ fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suit
         pytest.env("TIERMEM_BINARY", &binary.executable);
         pytest
     };
-    let mut commands =
-        vec![create_install_command(&DEVELOPMENT_EXTRAS, "dev"), create_pytest_command(job_count)];
-    // Most other suites have ended by then.
-    commands.extend(create_oldest_framework_commands(create_pytest_command(2 * job_count)));
+    let commands = vec![create_pytest_command(job_count)];
     let mut suites = vec![Suite { name: "python/tests".to_owned(), commands }];
+    let commands = create_oldest_framework_commands(create_pytest_command(job_count)).into();
+    let oldest_frameworks = Suite { name: "python/tests, oldest frameworks".to_owned(), commands };
     let commands = crate::typescript::create_test_commands(&binary.executable);
     let typescript = Suite { name: "typescript/tests".to_owned(), commands };
     let mut pytest = create_python_command("pytest");
@@ -104,12 +109,13 @@ fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suit
         let mut command = create_command(&test.executable);
         command.current_dir(package_directory).env("CARGO_MANIFEST_DIR", package_directory);
         if UNLIMITED_CLUSTER_SUITES.iter().any(|path| test.target.src_path.ends_with(path)) {
-            command.arg(format!("--test-threads={job_count}"));
+            command.arg(format!("--test-threads={}", job_count.div_ceil(2)));
         }
         let name = test.target.src_path.display().to_string();
         suites.push(Suite { name, commands: vec![command] });
     }
-    suites.insert(1 + SLOWEST_SUITES.len(), typescript);
+    let next_index = 1 + SLOWEST_SUITES.len();
+    suites.splice(next_index..next_index, [typescript, oldest_frameworks]);
     let mut command = create_cargo_command();
     command.args(["test", "--workspace", "--doc", "--no-fail-fast"]);
     suites.push(Suite { name: "documentation tests".to_owned(), commands: vec![command] });

@@ -27,7 +27,6 @@ fn create_addon_command() -> Command {
     // These targets resolve the features as `cargo test` does, so only the addon is compiled.
     let mut build = create_package_command("node", &["scripts/build-addon.js", "build"]);
     build.args(["--workspace", "--lib", "--examples"]);
-    // The Python suite writes its library to the same path meanwhile, with other features.
     build.arg("--exclude=tiermem-python");
     build
 }
