@@ -16,7 +16,7 @@ RELEASE_PATHS = {"TIERMEM_RELEASED_BINARY": "tiermem", "TIERMEM_RELEASED_PYTHONP
 
 
 def pytest_addoption(parser):
-    parser.addoption("--fixed", action="store_true", help="run the scripts of the fixed bugs")
+    parser.addoption("--all", action="store_true", help="run the scripts of all bugs")
 
 
 def read_open_bug_ids():
@@ -29,12 +29,9 @@ def pytest_generate_tests(metafunc):
     if "script" not in metafunc.fixturenames:
         return
     open_ids = read_open_bug_ids() - set(BUGS["remainders"])
-    is_fixed = metafunc.config.getoption("--fixed")
-    scripts = {
-        bug_id: names
-        for bug_id, names in BUGS["scripts"].items()
-        if (bug_id not in open_ids) == is_fixed
-    }
+    runs_all = metafunc.config.getoption("--all")
+    bugs = [(bug_id, names, bug_id not in open_ids) for bug_id, names in BUGS["scripts"].items()]
+    bugs += [(bug_id, names, False) for bug_id, names in BUGS["remainders"].items()]
     cases = [
         pytest.param(
             DIRECTORY / f"{name}.py",
@@ -42,7 +39,8 @@ def pytest_generate_tests(metafunc):
             bug_id in BUGS["deterministic"],
             id=f"{bug_id}-{name}",
         )
-        for bug_id, names in (scripts if is_fixed else scripts | BUGS["remainders"]).items()
+        for bug_id, names, is_fixed in bugs
+        if runs_all or (not is_fixed and bug_id in BUGS["deterministic"])
         for name in names
     ]
     metafunc.parametrize(("script", "is_fixed", "is_deterministic"), cases)

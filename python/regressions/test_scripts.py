@@ -1,5 +1,6 @@
-"""Runs the script of each open bug as an expected failure, or with --fixed those of fixed bugs.
+"""Runs the script of each fixed bug as a test, and that of each open bug as an expected failure.
 
+Without --all, it runs only the open bugs that bugs.toml lists as deterministic.
 A script starts its own cluster from `TIERMEM_BINARY`, and exits with 1 if its bug shows, with 0 if
 not, and with 2 if its set-up failed. With `--control`, it leaves the trigger out. Scripts use fixed
 ports, mount file systems and add firewall rules, so they must run in their own namespaces.

@@ -28,7 +28,7 @@ enum Task {
     Test,
     /// Build all that `test` runs.
     BuildTests,
-    /// Run the scripts of all fixed bugs in parallel. It needs root; see
+    /// Run the scripts of all open and fixed bugs in parallel. It needs root; see
     /// docs/internals/testing.md.
     Regressions(regressions::Options),
     /// Build `tiermem` with profile-guided optimization; see docs/guide/installation.md.

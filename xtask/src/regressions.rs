@@ -1,4 +1,4 @@
-//! Runs the scripts of the fixed bugs in python/regressions, and builds the releases that they need.
+//! Runs the scripts of all bugs in python/regressions, and builds the releases that they need.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -44,7 +44,7 @@ pub fn run_regression_scripts(options: &Options) -> Result<()> {
     let job_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SCRIPT);
     run_command(
         create_python_command("pytest")
-            .args(["regressions", "--fixed", "-rfs", "--maxschedchunk=1"])
+            .args(["regressions", "--all", "-rfs", "--maxschedchunk=1"])
             .arg(format!("--numprocesses={job_count}"))
             .args(&options.pytest_arguments)
             .env("TIERMEM_BINARY", options.binary.as_ref().unwrap_or(&development_binary))
