@@ -25,6 +25,22 @@ sequence, `tiermem-server` (113 s, 91 of them before its metadata) and the scena
 
 A boxed call costs one allocation. The pipeline, which carries the small calls, already had it.
 
+Together, `cargo test --workspace --no-run` after a change of `tiermem-proto` takes 205 s instead of 318 s, and 39 minutes of CPU time instead of
+46. That is one run each, without the incremental cache, on 14 vCPUs of a busy machine, and the new build has more tests. It **misses** the target of one half.
+The critical path is still the server (47 s before its metadata), then the scenarios (92 s). In `-Ztime-passes` before the change of `Client`, the type
+check and the collection of generic instances took 54 and 43 of the server's 155 s on an overloaded machine, and the ThinLTO between its codegen units 24 s.
+So the next steps are boxed futures in `DataService`, and `lto = "off"` in the development profile. Neither was tried.
+
+## CI
+
+- The linters and the build of the Python package run beside the build of the tests, each in its own target directory.
+- `cargo xtask test` runs one suite, and one pytest process, for each 4 cores instead of 8. The oldest frameworks are a suite of their own.
+- Of the scripts of open bugs, only the deterministic ones run in it. The others could not fail it, and ran alone for 156 s at its end.
+  `cargo xtask regressions` runs all.
+
+Before the last step, a run without any cache took 1,200 s while other work kept the load average between 100 and 400: 453 s to lint and build, 591 s
+for the suites, of which the Python tests were the longest, and 156 s for the scripts. No test failed because of that load. A run without a cache on an idle machine is not measured.
+
 ## Not done
 
 - **A target directory outside the clone.** It saves only the dependencies, about 80 s, and only on a machine that has run CI before. Cargo
