@@ -6,13 +6,15 @@
 //! - The index never has the effect of an entry that the log lacks. A crash, a flush, a truncation and a
 //!   snapshot for a peer thus see no early state.
 //! - The published state never goes back, also after the end of the term.
+//! - Each command has its own transaction. The index may stop after any command, and a shared transaction
+//!   would omit a row that one command has changed and a later one has restored.
 //! - A split is never applied early, and neither is a command that fails.
 //! - The early commands of a node take at most [`MAX_EARLY_BYTES`].
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tiermem_consensus::{AppliedState, CommittedCommand, ReadId};
+use tiermem_consensus::{AppliedState, CommittedCommand, EarlyCommand, ReadId};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_shard::{Command, Outcome};
 use tiermem_storage::catch_violation;
@@ -29,9 +31,9 @@ use crate::shard::EarlyView;
 /// wait for the disk.
 pub(crate) const MAX_EARLY_BYTES: usize = 64 << 20;
 
-/// Commands that were applied early together.
+/// The writes of one early command.
 struct EarlyBatch {
-    /// The position after the commands.
+    /// The position of the command.
     applied: AppliedState,
     keys: Vec<Bytes>,
     _permit: OwnedSemaphorePermit,
@@ -95,53 +97,53 @@ impl HostedReplica {
         {
             return Vec::new();
         }
-        let (commands, entry_sizes): (Vec<CommittedCommand>, Vec<usize>) =
-            (self.replica.list_early_commands().into_iter())
-                .filter(|early| !(is_planted(Bug::EarlyApplyPastSplit) && is_split(&early.command)))
-                .map(|early| (early.command, early.size_bytes))
-                .unzip();
-        let Some(first_index) = commands.first().map(|command| command.index) else {
-            return Vec::new();
-        };
-        // Unless the batch succeeds, its commands wait for the log, which also reports their error.
-        self.early.barrier_index = first_index;
+        let commands = (self.replica.list_early_commands().into_iter())
+            .filter(|early| !(is_planted(Bug::EarlyApplyPastSplit) && is_split(&early.command)));
+        let mut last_index = None;
+        for early in commands {
+            let index = early.command.index;
+            let Some(outcome) = self.apply_early_command(host, early) else {
+                // The command waits for the log, which also reports its error.
+                self.early.barrier_index = index;
+                break;
+            };
+            if cfg!(debug_assertions) {
+                self.early.outcomes.push_back((index, outcome.clone()));
+            }
+            if let Some(reply) = self.proposals.take_reply(index) {
+                let _ = reply.send(Ok(outcome));
+            }
+            last_index = Some(index);
+        }
+        let Some(last_index) = last_index else { return Vec::new() };
+        self.shard.attachments.apply_signal.notify_waiters();
+        self.observer.record_leader_apply(&self.shard);
+        self.replica.record_early_apply(last_index)
+    }
+
+    /// Publishes the rows of `early`. Returns `None` if it is a split, fails, or exceeds [`MAX_EARLY_BYTES`].
+    fn apply_early_command(&mut self, host: &ReplicaHost, early: EarlyCommand) -> Option<Outcome> {
+        let EarlyCommand { command, size_bytes: entry_bytes } = early;
         let rows = self.shard.take_snapshot().rows;
         let mut transaction = Transaction::new(&rows);
-        let Ok((outcomes, split)) =
-            catch_violation(|| apply_data_commands(&mut transaction, &commands))
-        else {
-            return Vec::new();
-        };
-        let Some(last_command) = commands[..outcomes.len()].last() else { return Vec::new() };
-        let changes = transaction.into_changes();
+        let commands = std::slice::from_ref(&command);
+        let (mut outcomes, _) =
+            catch_violation(|| apply_data_commands(&mut transaction, commands)).ok()?;
+        let (outcome, changes) = (outcomes.pop()?, transaction.into_changes());
         let writes = changes.to_batch(&[]);
         let row_sizes = writes.iter().map(|(key, v)| key.len() + v.as_ref().map_or(0, Bytes::len));
-        let size_bytes: usize = row_sizes.chain(entry_sizes.into_iter().take(outcomes.len())).sum();
-        let permit_count = u32::try_from(size_bytes).unwrap_or(u32::MAX);
-        let Ok(permit) = host.early_bytes.clone().try_acquire_many_owned(permit_count) else {
-            return Vec::new();
-        };
-        self.early.barrier_index = split.map_or(0, |split| split.applied.index);
+        let permit_count = u32::try_from(entry_bytes + row_sizes.sum::<usize>()).ok()?;
+        let permit = host.early_bytes.clone().try_acquire_many_owned(permit_count).ok()?;
 
-        let (applied, last_index) = (locate_command(last_command), last_command.index);
-        let keys = writes.iter().map(|(key, _)| key.clone()).collect();
-        self.early.rows.add_batch(last_index, writes);
+        let (applied, keys) =
+            (locate_command(&command), writes.iter().map(|(key, _)| key.clone()).collect());
+        self.early.rows.add_batch(command.index, writes);
         self.early.batches.push_back(EarlyBatch { applied, keys, _permit: permit });
         let publish_rows = || self.shard.view.write().set_early_view(self.early.create_view());
         match is_planted(Bug::UnrecordedEarlyKeys) {
             true => publish_rows(),
             false => self.shard.write_with_key_log(&changes, publish_rows),
         }
-        self.shard.attachments.apply_signal.notify_waiters();
-        self.observer.record_leader_apply(&self.shard);
-        for (command, outcome) in commands.iter().zip(outcomes) {
-            if cfg!(debug_assertions) {
-                self.early.outcomes.push_back((command.index, outcome.clone()));
-            }
-            if let Some(reply) = self.proposals.take_reply(command.index) {
-                let _ = reply.send(Ok(outcome));
-            }
-        }
-        self.replica.record_early_apply(last_index)
+        Some(outcome)
     }
 }
