@@ -13,7 +13,7 @@ A stall of 1 s in every 5, on one disk of five, was never detected, and raised t
 | A read of an attached payload | Its plan has only the local location. | The leader asks the members. |
 | A read of the only warm copy | The archive was tried after 2 s. | After 100 ms |
 | Large HTTP bodies, for a blocking thread | Stalled reads could take all 32, and abandoned ones queued without a bound. | Reads take at most 24. Found by reading; not measured. |
-| A commit for a stalled follower | | Unchanged: the hedge and the ranking already avoid it. |
+| A commit for a stalled follower | | The hedge and the ranking avoid it. The entry after a hedged copy is hedged at once. |
 | Any request, for an index block or for standard error | Both are synchronous on the threads of the requests. | Open ([SERVER-41](../bugs/server-41-synchronous-index-reads-and-logging.md)) |
 
 ## Where the early state lives
@@ -98,7 +98,8 @@ so they exclude only a large rise.
 - My first scenarios ended within the stall, so the second apply never ran, and a planted bug passed.
 - The simulated index flushed the state at the end of its latency, which hid a truncation beyond the flush. A stalled flush now returns after the log has caught up.
 - A stall of a follower right after one of the leader cost commits 72 ms. The leader wrote its payloads first then, and its hedge delay was still near the initial 102 ms.
-  Starting from 32 samples gave 56 ms. The rest is two hedges in sequence, so the scenario allows 80 ms for a follower, and not the 50 that I first wrote.
+  Starting from 32 samples gave 56 ms. The rest was two hedges in sequence. I raised the bound of the scenario to 80 ms, which was wrong: it is 50 again ([SERVER-43](../bugs/server-43-two-hedges-in-one-commit.md)).
+- Several early commands shared one transaction, whose writes are not valid on top of a part of those commands ([SERVER-42](../bugs/server-42-early-rows-omit-restored-rows.md)).
 
 ## Open
 

@@ -79,7 +79,7 @@ A late attachment also goes to the lazy voters if it lacks only the write of the
 
 | Subject | Rule |
 |---|---|
-| Applying | The leader applies the committed commands to rows in memory, and answers their callers. It applies them to the index once it has stored them. |
+| Applying | The leader applies the committed commands to rows in memory, each in its own transaction, and answers their callers. It applies them to the index once it has stored them. |
 | Barriers | It stops at an entry of consensus (`Rejoin`, configuration, core), at a split, and at a command that fails. The control group applies nothing early. |
 | Memory | The entries, attachments and rows of the early commands of a node take at most 64 MiB. |
 | Reads, migrations, backups, erasure | They see the early rows, through `Shard::take_snapshot` and `ShardView::applied`. |

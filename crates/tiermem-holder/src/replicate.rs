@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -336,6 +337,9 @@ impl PayloadStore {
             let next_holder = holders.next();
             pending_holders.extend(next_holder);
             requests.extend(next_holder.map(start_copy));
+        }
+        if first_holders.iter().any(|holder| pending_holders.contains(holder)) {
+            shard.has_late_holder.store(true, Ordering::Relaxed);
         }
         self.hedging.record_latency(Transfer::Write, bytes, start_time.elapsed());
         Ok(locations)

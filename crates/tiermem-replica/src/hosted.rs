@@ -86,6 +86,7 @@ impl HostedReplica {
             range: RwLock::default(),
             load: Default::default(),
             request_count: Default::default(),
+            has_late_holder: Default::default(),
             inbox: host.inbox.clone(),
             index: host.member.environment.index.clone(),
             view: RwLock::new(create_view(&replica, &row, false)),

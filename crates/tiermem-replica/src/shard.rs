@@ -1,7 +1,7 @@
 //! The handle through which other tasks use a replica.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -88,6 +88,9 @@ pub struct Shard {
     pub load: LoadSampler,
     /// The linearizable reads and the proposals since this replica was opened.
     pub request_count: AtomicU64,
+    /// A hedge has replaced a holder of new copies. That node may also be a preferred voter, so the next
+    /// proposals go to all voters without a hedge delay of their own.
+    pub has_late_holder: AtomicBool,
     pub(crate) inbox: Inbox,
     pub(crate) index: Arc<dyn Index>,
     pub(crate) view: RwLock<ShardView>,

@@ -1,5 +1,6 @@
 //! The proposals and reads that wait for a replica.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_consensus::{Proposal, ReadId};
@@ -61,6 +62,9 @@ impl HostedReplica {
         .map(|index| index + resume_count);
         if first_index.is_some() {
             self.resume_commands.clear();
+        }
+        if !replies.is_empty() && self.shard.has_late_holder.swap(false, Ordering::Relaxed) {
+            self.proposals.skip_next_hedge_delay();
         }
         let other_leader = self.replica.leader().filter(|leader| *leader != host.member.id);
         for (offset, reply) in (0..).zip(replies) {

@@ -8,7 +8,8 @@ use futures::future::try_join_all;
 use tiermem_proto::fault::Bug;
 use tiermem_proto::{ShardId, Tier};
 use tiermem_replica::load_replica_snapshots;
-use tiermem_verify::simulation::{ClusterOptions, DiskImage};
+use tiermem_storage::index::{Direction, IndexRead};
+use tiermem_verify::simulation::{ClusterOptions, DiskImage, Slowdown};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::erasure::{find_group, wait_for_erasure};
@@ -61,12 +62,11 @@ fn stalls_of_a_leader_or_a_follower_delay_no_turn() -> Result<()> {
         let turns = OpenLoop::start(scenario)?;
         sleep_seconds(12).await;
         let leader = scenario.find_leader()?;
-        // An undisturbed commit takes up to 20 ms. Until a stalled follower ranks last, a commit that
-        // writes its payloads first can wait for two hedges: that of the copy, and that of the entry.
-        for (machine, commit_ms) in [(leader, 50), (scenario.list_followers()?[0], 80)] {
+        // An undisturbed commit takes up to 20 ms.
+        for machine in [leader, scenario.list_followers()?[0]] {
             scenario.cluster.get_machine(machine).get_storage().stall(Duration::from_secs(1));
             let p99 = turns.measure_p99(5).await?;
-            let [recall, commit] = [25, commit_ms].map(Duration::from_millis);
+            let [recall, commit] = [25, 50].map(Duration::from_millis);
             p99.check_ratio(TurnLatency { recall, commit }, 1.0)?;
             ensure!(scenario.find_leader()? == leader, "the leader has changed");
         }
@@ -217,6 +217,38 @@ fn early_rows_end_when_the_index_has_them() -> Result<()> {
             ensure!(actual == version, "version={actual} is stale, expected {version}");
             Ok(())
         })
+    })
+}
+
+#[test]
+fn early_rows_are_exact_while_the_log_stores_a_part_of_their_commands() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.write_turn(0).await?;
+        sleep(Duration::from_millis(200)).await;
+        let leader = scenario.find_leader()?;
+        let node = scenario.get_service(leader)?.get_node()?.clone();
+        let shard = node.replicas.get_led_shard(ShardId(DATA_SHARD))?;
+        scenario.cluster.slow_down_machine(leader, Slowdown::Disk(Duration::from_millis(40)));
+        let (mut previous_state, mut comparison_count) = (None, 0);
+        for step in 0..1000 {
+            // Each commit deletes the payload row that the previous one has created.
+            if step % 50 < 8 {
+                scenario.spawn_commit(0, scenario.build_puts(&[(0, 5000)]));
+            }
+            sleep(Duration::from_millis(1)).await;
+            let snapshot = shard.take_snapshot();
+            let rows = snapshot.rows.scan(&[], &[0xFF], Direction::Forward);
+            let (index, rows) = (snapshot.applied.index, rows.collect::<Result<Vec<_>, _>>()?);
+            if let Some((previous_index, previous_rows)) = &previous_state
+                && *previous_index == index
+            {
+                ensure!(*previous_rows == rows, "the rows at applied index={index} have changed");
+                comparison_count += usize::from(shard.is_ahead_of_disk());
+            }
+            previous_state = Some((index, rows));
+        }
+        ensure!(comparison_count > 100, "comparison_count={comparison_count} with early rows");
+        scenario.join_tasks().await
     })
 }
 
