@@ -35,7 +35,7 @@ A copy of one service into another can run while the cluster does. A deletion to
 - A listing that shows a pack on a service adds that service to those of its ID. That covers an interrupted copy, which has no ID object yet.
 - An erasure lists all services before its pass and after its deletions, and a backup that it demands sweeps the objects that no record names.
 
-So a node that starts while one service is down reads and uploads, but deletes nothing until that service has answered once.
+So a node that starts while one service is down reads, but deletes nothing until that service has answered once. After a restart of all nodes, uploads wait too (ARCHIVE-57).
 
 ## Old packs
 

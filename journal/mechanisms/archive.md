@@ -32,7 +32,7 @@ For a pack without an ID, or with one that no service has, they are all services
 | Read | One service. After a 404, damage or a failure, the other services of the pack. The node remembers where it has found up to 65,536 packs. A slow GET never asks another service. |
 | Read of a pack without an ID, whose first service fails | The next service in its order. A node asks all others at most once in 250 ms for each of them. |
 | Deletion, tombstone, absence | The services of the pack. The packs of an avoided service are deleted last. |
-| ID objects | A node writes one before its first pack for a service, and again after 10 minutes. It lists them on all services before its first deletion or proof of absence, and again when that listing is 10 minutes old; after an unknown ID or the 404 of a read, 10 s. |
+| ID objects | A node writes one before its first pack for a service, and again after 10 minutes. An advance of all markers writes each too. A node lists them on all services before its first deletion or proof of absence, and again when that listing is 10 minutes old; after an unknown ID or the 404 of a read, 10 s. After such a 404 it lists those of that service at once, and any change outdates its other listings. |
 | Listings of all services | The scrub, an erasure, a sweep and a restore; the first backup of a leader, a demanded one, and one each hour. Other backups and the checks of removed packs list only the services of their objects. |
 | Availability | A node probes one service every 10 s, in turn, and stays with one that fails. |
 

@@ -16,7 +16,7 @@ use tiermem_proto::PackId;
 use tokio::time::Instant;
 
 use super::PackStore;
-use super::services::Service;
+use super::services::{MAX_SUSPECT_LISTING_AGE, Service};
 use crate::{Result, StorageError};
 
 /// The most packs in one generation of [`Locations`].
@@ -151,8 +151,12 @@ impl PackStore {
                 requests.extend(take_other_services(is_failure).into_iter().map(start_read));
             }
             if requests.is_empty() && !errors.iter().any(is_service_failure) {
-                errors
-                    .extend(self.refresh_all_ids(pack.get_service(), max_listing_age).await.err());
+                let id = pack.get_service();
+                // The caller expects the pack to exist, and records its absence as damage.
+                if max_listing_age <= MAX_SUSPECT_LISTING_AGE {
+                    errors.extend(self.detect_moved_ids(id).await.err());
+                }
+                errors.extend(self.refresh_all_ids(id, max_listing_age).await.err());
                 requests.extend(take_other_services(false).into_iter().map(start_read));
             }
         }

@@ -139,9 +139,22 @@ impl PackStore {
         self.require_marker_service(id)?;
         let recorded = self.get_recorded_markers().1;
         self.check_and_register_services().await?;
+        let is_registered = self.is_registered();
         let write_marker = async |service| {
             let marker = self.take_next_marker(service, &recorded, random);
-            (service, self.write_bound_marker(service, marker).await.map(|()| marker))
+            let write = async {
+                // A service with a marker takes packs, and a restore requires only the registered services.
+                if !is_registered && self.select_bound_markers(service, &recorded).is_empty() {
+                    let message = "a full archive service refuses the new list of services";
+                    return Err(StorageError::Full(format!("{message}; add space to it")));
+                }
+                // The address may lead to another volume now, whose new packs this marker confirms.
+                if self.services.len() > 1 {
+                    self.write_id_object(service, service.id).await?;
+                }
+                self.write_bound_marker(service, marker).await.map(|()| marker)
+            };
+            (service, write.await)
         };
         let writes = join_all(Vec::from_iter(self.services.iter().map(write_marker))).await;
         let written = writes.iter().filter_map(|(s, result)| Some((*s, *result.as_ref().ok()?)));

@@ -2,10 +2,12 @@
 //!
 //! The ID of a listed service is a hash of its configured name, so all nodes know it without a request.
 //! An operator may copy the objects of a service to another name. The empty object `service-ids/ID`
-//! precedes the first pack with that ID, and is copied with it. Invariants:
+//! precedes the first pack with that ID, and is copied with it. It also precedes the first marker of the ID
+//! on a volume, because the uploading node does not know whether the volume has changed. Invariants:
 //! - A pack with an ID is on the listed service with that ID, or on one with its ID object.
 //! - A pack without an ID, or with one that no service has, can be on any service.
-//! - A result that implies absence needs the ID objects of every service to have been listed in this boot.
+//! - A result that implies absence needs the ID objects of every service to have been listed in this boot,
+//!   and again after those of any service have changed.
 //!
 //! An ID only routes requests. The sequence markers prove that a service has the packs of the cluster.
 
@@ -91,13 +93,17 @@ impl<T: ObjectStore> From<Arc<T>> for ArchiveServices {
     }
 }
 
-/// The IDs whose packs a service may have, besides its own. Both sets only grow.
+/// The IDs whose packs a service may have, besides its own. `registered` and `observed` only grow.
 #[derive(Default)]
 struct HeldIds {
     /// Those of its ID objects.
     registered: BTreeSet<ServiceId>,
     /// Those of its listed packs. An interrupted copy leaves packs without their ID object.
     observed: BTreeSet<ServiceId>,
+    /// The result of the latest successful listing of its ID objects.
+    last_listed: Option<BTreeSet<ServiceId>>,
+    /// When such a result last differed from the previous one, which indicates that objects have moved.
+    change_time: Option<Instant>,
 }
 
 /// One listed service.
@@ -129,16 +135,27 @@ impl Service {
     }
 
     /// Lists the ID objects below `prefix` unless a listing has ended within `max_age`. It fails only
-    /// if none has ever succeeded.
-    async fn refresh_ids(&self, prefix: &Path, max_age: Duration) -> Result<()> {
+    /// if none has succeeded. A listing that has ended before `min_time` does not count.
+    async fn refresh_ids(
+        &self,
+        prefix: &Path,
+        max_age: Duration,
+        min_time: Option<Instant>,
+    ) -> Result<()> {
         let list = async {
             let objects = self.client.list(prefix).await?;
             let ids = objects.iter().filter_map(|object| object.location.filename()?.parse().ok());
-            self.held_ids.lock().registered.extend(ids.collect::<Vec<ServiceId>>());
+            let (ids, mut held_ids) = (BTreeSet::from_iter(ids), self.held_ids.lock());
+            if held_ids.last_listed.as_ref().is_some_and(|previous| *previous != ids) {
+                held_ids.change_time = Some(Instant::now());
+            }
+            held_ids.registered.extend(&ids);
+            held_ids.last_listed = Some(ids);
             Ok(())
         };
         let mut last_listing = self.last_listing.lock().await;
         let result = match &*last_listing {
+            Some((time, Ok(()))) if Some(*time) < min_time => list.await,
             Some((time, Ok(()))) if time.elapsed() < max_age => return Ok(()),
             Some((time, Err(error))) if time.elapsed() < LISTING_RETRY_DELAY => {
                 return Err(error.clone());
@@ -210,7 +227,20 @@ impl PackStore {
     ) -> Result<()> {
         if id.is_some() && self.services.len() > 1 {
             let prefix = self.format_id_prefix();
-            let listings = self.services.iter().map(|s| s.refresh_ids(&prefix, max_age));
+            let min_time = self.services.iter().filter_map(|s| s.held_ids.lock().change_time).max();
+            let listings = self.services.iter().map(|s| s.refresh_ids(&prefix, max_age, min_time));
+            try_join_all(Vec::from_iter(listings)).await?;
+        }
+        Ok(())
+    }
+
+    /// Lists the ID objects of the known services of `id` now, so that [`Self::refresh_all_ids`] uses no
+    /// listing from before a change of their volumes.
+    pub(super) async fn detect_moved_ids(&self, id: Option<ServiceId>) -> Result<()> {
+        let services = self.list_known_services(id);
+        if services.len() < self.services.len() {
+            let (prefix, min_time) = (self.format_id_prefix(), Some(Instant::now()));
+            let listings = services.iter().map(|s| s.refresh_ids(&prefix, Duration::MAX, min_time));
             try_join_all(Vec::from_iter(listings)).await?;
         }
         Ok(())
@@ -225,7 +255,7 @@ impl PackStore {
         let prefix = self.format_id_prefix();
         let mut listings = FuturesUnordered::new();
         for service in &self.services {
-            listings.push(service.refresh_ids(&prefix, MAX_SUSPECT_LISTING_AGE));
+            listings.push(service.refresh_ids(&prefix, MAX_SUSPECT_LISTING_AGE, None));
         }
         while listings.next().await.is_some() && !is_known() {}
     }
@@ -237,11 +267,15 @@ impl PackStore {
         // An operator may have replaced the volume of the service since the last time.
         let is_recent = |time: Instant| time.elapsed() < MAX_LISTING_AGE;
         if !service.registration_time.lock().is_some_and(is_recent) {
-            let path = format!("{}/{id}", self.format_id_prefix()).into();
-            service.client.write_tombstone(&path, PutMode::Overwrite).await?;
+            self.write_id_object(service, id).await?;
             *service.registration_time.lock() = Some(Instant::now());
         }
         Ok(())
+    }
+
+    pub(super) async fn write_id_object(&self, service: &Service, id: ServiceId) -> Result<()> {
+        let path = format!("{}/{id}", self.format_id_prefix()).into();
+        service.client.write_tombstone(&path, PutMode::Overwrite).await
     }
 
     fn format_id_prefix(&self) -> Path {

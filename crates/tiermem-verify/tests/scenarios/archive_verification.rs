@@ -411,7 +411,7 @@ async fn append_service(scenario: &Scenario) -> Result<Arc<InMemory>> {
     *scenario.cluster.appended_archive.lock() = Some(appended.clone());
     scenario.cluster.power_off_all();
     scenario.wait_until_healthy().await?;
-    // The first listing of the shard registers the services.
+    // The control leader registers the services.
     sleep_seconds(20).await;
     Ok(appended)
 }

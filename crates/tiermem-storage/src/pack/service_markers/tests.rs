@@ -116,6 +116,43 @@ async fn outdated_copy_of_a_service_is_refused_and_gets_no_marker() {
     assert_eq!(first.list(None).count().await, outdated.list(None).count().await);
 }
 
+async fn exchange_objects(first: &Store, second: &Store) {
+    let volume = fork_store(first).await;
+    replace_objects(first, second).await;
+    replace_objects(second, &volume).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pack_from_the_time_of_exchanged_addresses_is_found_afterwards() {
+    let [first, second] = [(); 2].map(|()| create_store());
+    let packs = start_node(&[("a", &first), ("b", &second)], None);
+    let earlier_pack = create_id(&packs, 0);
+    let pack = PackId { epoch: Epoch(2), ..earlier_pack };
+    advance_service(&packs, 0).await.unwrap();
+    for pack in [earlier_pack, pack] {
+        packs.upload(pack, PackBuilder::default()).await.unwrap();
+        // The first advance after an exchange fails, because it does not find its previous marker.
+        assert_eq!(advance_service(&packs, 0).await.is_ok(), pack == earlier_pack);
+        advance_service(&packs, 0).await.unwrap();
+        exchange_objects(&first, &second).await;
+    }
+    let node = start_node(&[("a", &first), ("b", &second)], Some(&packs));
+    node.read_directory(pack).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn pack_is_found_if_addresses_are_exchanged_right_after_a_listing() {
+    let [first, second, third] = [(); 3].map(|()| create_store());
+    let packs = start_node(&[("a", &first), ("b", &second), ("c", &third)], None);
+    let pack = create_id(&packs, 0);
+    advance_service(&packs, 0).await.unwrap();
+    packs.upload(pack, PackBuilder::default()).await.unwrap();
+    packs.find_services(pack.get_service()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    exchange_objects(&first, &second).await;
+    packs.read_directory(pack).await.unwrap();
+}
+
 /// After the merge, the packs of `first` are on `second`, so a copy of that from before must be refused.
 #[tokio::test(start_paused = true)]
 async fn marker_of_a_merged_service_is_replaced_only_by_an_advance_of_all() {
