@@ -123,6 +123,8 @@ pub(crate) struct Copier<'a> {
     /// Keeps the holders from fencing the new segments before an entry refers to them.
     pin: OnceLock<Pin>,
     first_error: OnceLock<Error>,
+    /// Why the attempt has discarded a pack after a stall.
+    stall_error: OnceLock<Error>,
     pending_uploads: Mutex<Vec<PendingUpload>>,
     /// Payloads that a read may have left in DRAM only for this promotion.
     transient_copies: Mutex<Vec<(GroupKey, PayloadId)>>,
@@ -146,6 +148,7 @@ impl<'a> Copier<'a> {
             pack_count,
             pin,
             first_error,
+            stall_error: OnceLock::new(),
             pending_uploads,
             transient_copies,
             copy_slot: Mutex::new(copy_slot),
@@ -154,6 +157,9 @@ impl<'a> Copier<'a> {
 
     /// Must succeed before an entry refers to the copies that have been reported.
     pub async fn finish_uploads(&self) -> Result<()> {
+        if let Some(error) = self.stall_error.get() {
+            return Err(error.clone());
+        }
         let uploads = std::mem::take(&mut *self.pending_uploads.lock());
         join_all(uploads.into_iter().map(|upload| self.runner.uploader.finish_upload(upload)))
             .await
@@ -392,13 +398,15 @@ impl<'a> Copier<'a> {
         match self.purpose {
             // A client waits, so the packs of all rounds are verified together.
             Purpose::Move => self.pending_uploads.lock().push(upload),
-            _ => self
-                .runner
-                .uploader
-                .finish_upload(upload)
-                .await
-                .map_err(|error| self.record_error(error))
-                .ok()?,
+            _ => {
+                if let Err(error) = self.runner.uploader.finish_upload(upload).await {
+                    if self.engine.stored_packs.is_stalled(self.epoch) {
+                        self.stall_error.get_or_init(|| error.clone());
+                    }
+                    self.record_error(error);
+                    return None;
+                }
+            }
         }
         for (index, offset) in offsets {
             items[index].added.push(Location { file: FileId::Pack(pack), offset });

@@ -13,7 +13,7 @@ use tiermem_member::node_rows::{PACK_SCRUB_PREFIX, encode_row, encode_shard_key,
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::api::ScrubCounters;
 use tiermem_proto::{FileId, PackId, Result, ShardId};
-use tiermem_shard::{Command, FileRecord, query};
+use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{ArchiveOperation, format_pack_path};
 use tiermem_storage::scheduler::Priority;
@@ -51,11 +51,12 @@ impl Leadership {
 
     /// As [`Self::compare_packs_with_listing`], for a single check that must not wait for the budget
     /// of the scrub. It reads no pack, and sends no request for a shard without packs.
+    /// It includes the verified packs of open attempts, which may refer to them after any delay.
     pub(crate) async fn mark_missing_packs(&self) -> Result<()> {
         let (engine, mut cursor) = (&self.engine, None);
         let (mut listed_shards, mut sizes) = (BTreeSet::new(), BTreeMap::new());
         loop {
-            let mut packs = self.components.pack_scrubber.read_pack_page(&mut cursor)?;
+            let mut packs = self.components.pack_scrubber.read_pack_page(&mut cursor, true)?;
             for (pack, _) in &packs {
                 if listed_shards.insert(pack.shard) {
                     sizes.extend(engine.store.packs.list_packs(pack.shard).await?);
@@ -129,12 +130,22 @@ impl PackScrubber {
     }
 
     /// Reads the next page of packs above `cursor` and advances it. It is `None` after the last.
-    /// Packs without live payloads or with known damage are left out.
-    fn read_pack_page(&self, cursor: &mut Option<PackId>) -> Result<Vec<(PackId, FileRecord)>> {
-        let page = query::list_packs(&self.engine.shard.take_snapshot().rows, *cursor, PAGE_LENGTH);
-        let mut packs = self.engine.member.check_index(page)?;
+    /// Packs with known damage are left out. So are those without live payloads, unless
+    /// `includes_open_attempts` is set and their attempt is open.
+    fn read_pack_page(
+        &self,
+        cursor: &mut Option<PackId>,
+        includes_open_attempts: bool,
+    ) -> Result<Vec<(PackId, FileRecord)>> {
+        let (member, rows) = (&self.engine.member, self.engine.shard.take_snapshot().rows);
+        let mut packs = member.check_index(query::list_packs(&rows, *cursor, PAGE_LENGTH))?;
+        let shard = member.check_index(query::get_shard(&rows))?;
         *cursor = packs.get(PAGE_LENGTH - 1).map(|(pack, _)| *pack);
-        packs.retain(|(_, record)| record.live_bytes > 0 && !record.is_damaged);
+        packs.retain(|(pack, record)| {
+            let is_awaited =
+                includes_open_attempts && !is_pack_released(&shard, *pack, Some(record));
+            (record.live_bytes > 0 || is_awaited) && !record.is_damaged
+        });
         Ok(packs)
     }
 
@@ -162,7 +173,7 @@ impl PackScrubber {
         let (mut cursor, mut sizes) = (None, BTreeMap::from_iter(own_packs));
         let mut listed_shards = BTreeSet::from([self.engine.shard.id]);
         loop {
-            for (pack, record) in self.read_pack_page(&mut cursor)? {
+            for (pack, record) in self.read_pack_page(&mut cursor, false)? {
                 if listed_shards.insert(pack.shard) {
                     sizes.extend(self.list_packs_within_budget(pack.shard).await?);
                 }
@@ -204,7 +215,7 @@ impl PackScrubber {
             progress.start_time_us = migrator.member.get_unix_time_us();
         }
         loop {
-            for (pack, record) in self.read_pack_page(&mut progress.cursor)? {
+            for (pack, record) in self.read_pack_page(&mut progress.cursor, false)? {
                 self.scrub_pack(pack, record.length).await?;
                 store(Progress { cursor: Some(pack), ..progress });
             }
@@ -234,12 +245,11 @@ impl PackScrubber {
         // A pack is deleted after its last reference, which a deposed leader may still see.
         let snapshot = self.engine.shard.take_linearizable_snapshot().await?;
         let record = query::get_file(&snapshot.rows, FileId::Pack(pack));
-        if self
-            .engine
-            .member
-            .check_index(record)?
-            .is_some_and(|r| r.live_bytes > 0 && !r.is_damaged)
-        {
+        let shard = self.engine.member.check_index(query::get_shard(&snapshot.rows))?;
+        let is_needed = |record: FileRecord| {
+            !record.is_damaged && !is_pack_released(&shard, pack, Some(&record))
+        };
+        if self.engine.member.check_index(record)?.is_some_and(is_needed) {
             tracing::error!(shard = %self.engine.shard.id, %error, "the scrub found a damaged pack");
             self.engine.shard.propose(&Command::MarkDamaged(vec![FileId::Pack(pack)])).await?;
             self.update_pack_counters(|counters| counters.damaged_file_count += 1);

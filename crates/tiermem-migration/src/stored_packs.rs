@@ -4,6 +4,7 @@
 //! attempt *stalls* if the checks of its pack are slow or unavailable. It then continues in its own task,
 //! without memory or a slot, and its caller goes on with other groups. Invariants:
 //! - A stalled attempt discards its pack only after a failed check, or for an erasure.
+//! - If it discards a pack, it proposes no further entry, because its other read-backs may be of any age.
 //! - A shard has at most `MAX_DETACHED_COUNT` of them besides the attempts that its tasks wait for.
 
 use std::collections::BTreeMap;
@@ -70,6 +71,10 @@ impl StoredPacks {
         !self.stall_times.lock().is_empty()
     }
 
+    pub fn is_stalled(&self, epoch: Epoch) -> bool {
+        self.stall_times.lock().contains_key(&epoch)
+    }
+
     pub fn is_preemptible(&self, epoch: Epoch) -> bool {
         self.stall_times.lock().get(&epoch).is_some_and(|time| time.elapsed() >= PREEMPTION_DELAY)
     }
@@ -81,7 +86,7 @@ impl StoredPacks {
     ) -> OwnedSemaphorePermit {
         loop {
             let stalled = self.stalled.notified();
-            if get_epoch().is_some_and(|epoch| self.stall_times.lock().contains_key(&epoch)) {
+            if get_epoch().is_some_and(|epoch| self.is_stalled(epoch)) {
                 let permit = self.detached_slots.clone().acquire_owned().await;
                 return permit.expect("the semaphore is never closed");
             }

@@ -128,10 +128,13 @@ impl Uploader {
         let (ownership, packs) = (&self.engine.migrator.ownership, &self.engine.store.packs);
         let (service, urgency) =
             (packs.get_marker_service(upload.pack), select_urgency(upload.purpose));
-        match ownership.require_marker(service, upload.change, urgency).await {
-            // Only deletions make space for the marker.
-            Err(error @ StorageError::Full(_)) => return Err(CheckError::Failed(error)),
-            result => result?,
+        if let Err(error) = ownership.require_marker(service, upload.change, urgency).await {
+            packs.check_unmarked_upload(&mut upload.sent).await?;
+            return Err(match error {
+                // Only deletions make space for the marker.
+                StorageError::Full(_) => CheckError::Failed(error),
+                _ => CheckError::Unavailable(error),
+            });
         }
         packs.try_verify_upload(&mut upload.sent, &upload.open_requests).await
     }

@@ -4,8 +4,8 @@ Promises: B1 (a write survives any migration), and docs/operations/archive.md: "
 directory beneath a mount point, is refused", "within about 10 s of each change".
 
 Trigger: service 1 answers each upload with 507. The operator copies the directory of service 2, which then
-receives further requests. After COPY_AGE_S, service 2 restarts on that copy by mistake, service 1 gets space,
-and one group moves to the archive. The operator then corrects the directory. The control group has a quorum throughout.
+receives a further pack. After COPY_AGE_S, service 2 restarts on that copy by mistake, service 1 gets space,
+and eight groups move to the archive. The operator then corrects the directory. The control group has a quorum throughout.
 
 Expected: the copy takes no pack, and all groups are readable with the real archive.
 With `--control`, service 1 is not full.
@@ -17,7 +17,9 @@ import signal
 import subprocess
 import time
 
-from harness import poll_until, run_main, start_cluster
+from _stalled_attempts import list_pack_sizes
+
+from harness import run_main, start_cluster
 from harness.http_client import send_http_request
 from harness.values import find_bad_reads, write_groups
 
@@ -48,22 +50,30 @@ def reproduce_bug(is_control: bool) -> bool:
         archive.stop(signal.SIGTERM)
         shutil.copytree(real_directory, copy_directory)
         archive.start()
-        values |= write_groups(client, "second", 1, 5_000)
-        if poll_until(lambda: try_move(cluster, "second-0/group"), 10) != is_control:
-            print("expected: the second move succeeds only if both services take markers")
+        pack_count = len(list_pack_sizes(archive))
+        for index in range(20):
+            values |= write_groups(client, f"second-{index}", 1, 5_000)
+            is_moved = try_move(cluster, f"second-{index}-0/group")
+            if is_moved and len(list_pack_sizes(archive)) > pack_count:
+                break
+        else:
+            print("expected: service 2 takes a pack, because it needs only its own marker")
             return True
         time.sleep(COPY_AGE_S)
 
         restart_archive(cluster, archive, copy_directory)
         send_http_request(full_archive.port, "/_tiermem/faults", "PUT", b"{}")
-        values |= write_groups(client, "third", 1, 5_000)
-        is_moved = poll_until(lambda: try_move(cluster, "third-0/group"), 19)
+        values |= write_groups(client, "third", 8, 5_000)
+        for index in range(8):
+            try_move(cluster, f"third-{index}/group")
+        time.sleep(3)
+        new_pack_count = len(list_pack_sizes(archive)) - pack_count
         restart_archive(cluster, archive, real_directory)
         time.sleep(3)
         failures = find_bad_reads(client, values)
-        print("expected: is_moved=False, failed reads {}")
-        print(f"actual:   {is_moved=}, failed reads {failures}")
-        return is_moved or bool(failures)
+        print("expected: new_pack_count=0, failed reads {}")
+        print(f"actual:   {new_pack_count=}, failed reads {failures}")
+        return new_pack_count > 0 or bool(failures)
 
 
 run_main(reproduce_bug)

@@ -235,6 +235,7 @@ impl PackStore {
             has_matching_checksum,
             requires_preconditions: true,
             is_on_checked_service,
+            has_unmarked_check: false,
             inconclusive_count: 0,
             is_only_copy: false,
         })

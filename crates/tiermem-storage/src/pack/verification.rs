@@ -36,6 +36,8 @@ pub struct SentPack {
     pub(super) requires_preconditions: bool,
     /// Its service has passed a check beside or after its PUT.
     pub(super) is_on_checked_service: bool,
+    /// [`PackStore::check_unmarked_upload`] has run.
+    pub(super) has_unmarked_check: bool,
     /// The verifications that were unavailable although its service has passed its check.
     pub(super) inconclusive_count: u32,
     /// A payload in it keeps no other copy, so it is read back even after a proof of its checksum.
@@ -90,6 +92,22 @@ impl PackStore {
     /// needs no validation.
     async fn delete_stray_pack(&self, pack: PackId) -> Result<()> {
         self.get_upload_service(pack).client.delete(&format_pack_path(self.cluster_id, pack)).await
+    }
+
+    /// Fails, and deletes the pack, if a batched upload whose marker has failed has reached another archive.
+    /// The check beside its PUT may be older than that PUT. It checks each pack at most once.
+    pub async fn check_unmarked_upload(&self, sent: &mut SentPack) -> Result<(), CheckError> {
+        if sent.confirmation != Confirmation::Batched
+            || std::mem::replace(&mut sent.has_unmarked_check, true)
+        {
+            return Ok(());
+        }
+        let result = self.check_upload_service(sent.pack, sent.confirmation, NEW_CHECK).await;
+        if matches!(result, Err(CheckError::Failed(_))) {
+            self.delete_stray_pack(sent.pack).await.unwrap_or(());
+            return result;
+        }
+        Ok(())
     }
 
     /// As [`Self::try_verify_upload`], for a caller that does not repeat it.

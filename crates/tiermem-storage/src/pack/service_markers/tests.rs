@@ -236,3 +236,29 @@ async fn missing_pack_and_wrong_archive_fail_the_verification() {
         assert!(!has_wrong_archive || store.list(None).count().await == 0);
     }
 }
+
+/// ARCHIVE-50. The PUT shares a check from before the replacement of the volume.
+#[tokio::test(start_paused = true)]
+async fn wrong_archive_keeps_no_batched_pack_whose_marker_has_failed() {
+    for has_wrong_archive in [false, true] {
+        let store = create_store();
+        let packs = start_node(&[("a", &store)], None);
+        advance_service(&packs, 0).await.unwrap();
+        let requests = OpenRequests::default();
+        let send_pack = |ordinal| {
+            let pack = PackId { ordinal, ..create_id(&packs, 0) };
+            packs.send_pack(pack, PackBuilder::default(), Confirmation::Batched, &requests)
+        };
+        // The first upload checks the whole archive, and the second only the markers.
+        send_pack(0).await.unwrap();
+        send_pack(1).await.unwrap();
+        if has_wrong_archive {
+            replace_objects(&store, &create_store()).await;
+        }
+        let mut sent = send_pack(2).await.unwrap();
+        let object_count = store.list(None).count().await;
+        let result = packs.check_unmarked_upload(&mut sent).await;
+        assert_eq!(result.is_err(), has_wrong_archive, "result={result:?}");
+        assert_eq!(store.list(None).count().await, object_count - usize::from(has_wrong_archive));
+    }
+}
