@@ -66,7 +66,7 @@ Each PUT takes at least 1 s there, so the slow start of four packs takes 3 s of 
 - **Doubling and halving the pause.** Some clients sent 60 times as much as others, and at 2.2 GB/s the reads took 1 s at p50 and 3 s at p99. The pause now scales the rate by at most 0.7 a round trip, and a long one shrinks faster.
   A factor of 0.5 gave better reads (p50 445 ms), but a longer tail: 90% instead of 94% for the wave.
 - **Hedges until congestion is proved.** When the reads of 16 nodes alone saturated 8 services, a quarter of the GETs were cancelled. Each limiter saw about one read a second, and its proof expired. One slow read now ends the hedges.
-  That gained little, in one run each: 19% were still cancelled, 14% instead of 18% of the reads took over 1 s, and their p99 rose from 2.8 to 4.0 s. See the limits.
+  That gained little, in one run each: 19% were still cancelled, 14% instead of 18% of the reads took over 1 s, and their p99 rose from 2.8 to 4.0 s. Late answers also caused duplicates ([ARCHIVE-65](../bugs/archive-65-duplicates-in-a-standing-queue.md)).
 - **No second attempt of a background PUT.** `retried_upload_does_not_restore_an_erased_group` showed that a dead connection then costs the whole minute.
 
 Rejected by reasoning: a fixed expected bandwidth of a connection (a slow link would count as congested for good), probes during a pause (a saturated service would get more requests), and a rate that the control group assigns (a central step).
@@ -75,7 +75,6 @@ Rejected by reasoning: a fixed expected bandwidth of a connection (a slow link w
 
 - Shares are not fair. Clients whose baselines differ by the noise of the latency differ up to 70-fold in their rate at 10 GB/s. The service stays busy and a wave ends on time, because the others speed up when the fast ones finish.
 - If a service needs seconds for one pack of each node, its reads are that slow in bursts (third row). The signals arrive a round trip late, and the pauses of the nodes end together.
-- If reads queue for over 1 s at a service that answers, many still get a duplicate. The probable cause, from the code: each answer resets the interval between the tests of a service, although it belongs to an earlier request.
 - A link on which a pack takes over 6 s carries one background upload at a time.
 
 ## Cost on 300 nodes

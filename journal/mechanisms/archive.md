@@ -14,7 +14,7 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 | Background reads | At most 128 MiB in flight on each node |
 | Budget | 50 tokens for each service. An answer adds one, and so does each second. A retry takes one, and a hedge ten. |
 | Hedging | A read of a client sends a second GET after twice the recent median latency, or the p90 if that is higher, unless the latest read of the service was slow. |
-| Retries | Up to 8 attempts, after an error and an exponential backoff with jitter. After a stall of at least 1 s, a request is repeated if a later one has been answered; otherwise one request tests the service, after 1, 2, 4 and then 8 to 10 s. |
+| Retries | Up to 8 attempts, after an error and an exponential backoff with jitter. After a stall of at least 1 s, a request is repeated if a later one has been answered; otherwise one request tests the service, after 1, 2, 4 and then 8 to 10 s. An answer within 1 s resets that interval. |
 | Timeout | A request fails when it receives nothing for 5 s; a background request waits up to 60 s while the service answers others. The PUT of an upload waits 60 s for a stall or for throttling. It counts as stalled after 20 s plus 2 s for each MiB, and a more urgent one after 5 s plus the same. The more urgent ones share one HEAD, which tests the liveness of their service. |
 | Checksums | Every payload is verified before upload and after download. A mismatch is fetched once more before it counts as damage. |
 | Latency estimate | The median of the p99s of the last 45 windows, each of at least 20 s and 50 GETs. Failed requests do not count. |

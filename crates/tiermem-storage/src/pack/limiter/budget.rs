@@ -55,3 +55,21 @@ impl RetryBudget {
         is_affordable
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedges_are_a_tenth_of_the_answers_and_leave_tokens_for_retries() {
+        let (mut budget, now) = (RetryBudget::default(), Instant::now());
+        while budget.try_spend(now, ExtraAttempt::Hedge) {}
+        let hedges = (0..1000).filter(|_| {
+            budget.record_answer();
+            budget.try_spend(now, ExtraAttempt::Hedge)
+        });
+        assert_eq!(hedges.count(), 100);
+        let retries = (0..1000).filter(|_| budget.try_spend(now, ExtraAttempt::Retry));
+        assert_eq!(retries.count(), 10);
+    }
+}

@@ -9,7 +9,7 @@ use super::RequestClass;
 use super::budget::{ExtraAttempt, RetryBudget};
 use super::delay::{Baseline, DelaySignal, QueueDetector};
 use super::window::{REQUEST_COST, Window};
-use crate::pack::retry::PROGRESS_TIMEOUT;
+use crate::pack::retry::{MIN_STALL_DELAY, PROGRESS_TIMEOUT};
 
 /// A request passes those of the next higher class that arrive this much later, so no class starves.
 const CLASS_PENALTY: Duration = Duration::from_secs(2);
@@ -22,7 +22,7 @@ const MAX_STALLED_COUNT: usize = 16;
 /// One slow read ends the hedges until a fast one, or for this long. With many nodes and services, a limiter
 /// sees too few reads to wait for a proof of congestion.
 const SLOW_READ_TTL: Duration = Duration::from_secs(30);
-/// The first interval between the duplicates that test a service without answers. It doubles.
+/// The first interval between the duplicates that test a service without timely answers. It doubles.
 const INITIAL_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The requests that share a queue and a limit of connections. A stall of one lane blocks no other.
@@ -102,7 +102,8 @@ struct LaneState<W> {
     wait_start_time: Option<Instant>,
     /// The latest start of an attempt that has been answered.
     answered_start_time: Option<Instant>,
-    /// The time of the latest duplicate since an answer, and the interval until the next.
+    /// The time of the latest duplicate since an answer within [`MIN_STALL_DELAY`], and the interval until
+    /// the next.
     probe: Option<(Instant, Duration)>,
     detector: QueueDetector,
     /// `None` unless the lane is for background requests.
@@ -253,7 +254,9 @@ impl<W> LimiterState<W> {
         match outcome {
             Outcome::Completed { .. } | Outcome::Answered => {
                 state.activity = LaneActivity { answer_time: Some(now), is_failing: false };
-                (state.wait_start_time, state.probe) = (Some(now), None);
+                state.wait_start_time = Some(now);
+                // A late answer shows a queue at the service, which duplicates would lengthen.
+                state.probe.take_if(|_| now - start_time < MIN_STALL_DELAY);
                 state.answered_start_time = state.answered_start_time.max(Some(start_time));
                 state.window.iter_mut().for_each(|window| window.record_answer(now));
                 self.budget.record_answer();

@@ -12,9 +12,10 @@ use tokio::task::LocalSet;
 use tokio::time::{sleep, sleep_until};
 
 use super::*;
+use crate::pack::PackStore;
 use crate::pack::attempt_error::AttemptError;
 use crate::pack::client::ArchiveClient;
-use crate::pack::retry::{Progress, run_attempts};
+use crate::pack::retry::{Progress, RequestOptions, run_attempts};
 
 const PACK_BYTES: u64 = 16 << 20;
 const READ_BYTES: u64 = 16 << 10;
@@ -337,5 +338,86 @@ async fn failures_of_many_requests_share_one_budget() {
         let max_count = if is_stalled { 100 + 3 } else { 100 + 50 + 5 };
         let count = attempt_count.take();
         assert!((101..=max_count).contains(&count), "is_stalled={is_stalled}: count={count}");
+    }
+}
+
+/// Sends one request that takes `latency`, and counts its attempts in `attempt_count`.
+async fn send_timed_request(
+    options: RequestOptions<'_>,
+    latency: Duration,
+    attempt_count: &Cell<u32>,
+) {
+    let start_attempt = |_| async {
+        attempt_count.update(|count| count + 1);
+        sleep(latency).await;
+        Ok(())
+    };
+    run_attempts(&String::new, options, &Progress::default(), start_attempt).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_in_a_standing_queue_get_one_duplicate_in_10_s() {
+    for interval_ms in [100, 1000] {
+        let client = &ArchiveClient::new(Arc::new(InMemory::new()), Default::default());
+        let (attempt_count, read_count) = (&Cell::new(0), 100_000 / interval_ms);
+        let send_read = async |index: u32| {
+            sleep(Duration::from_millis((index * interval_ms).into())).await;
+            let options = client.create_read_options(RequestClass::ClientRead, READ_BYTES);
+            let latency = Duration::from_millis(if index == 0 { 50 } else { 2500 });
+            send_timed_request(options, latency, attempt_count).await;
+        };
+        join_all((0..read_count).map(send_read)).await;
+        // Four hedges and four tests precede the longest interval.
+        let duplicate_count = attempt_count.get() - read_count;
+        assert!(duplicate_count <= 8 + 10, "interval_ms={interval_ms}: {duplicate_count}");
+    }
+}
+
+/// Runs the uploaders, with PUTs of 500 ms, beside ten reads a second. `get_read_ms` receives the index of
+/// a read. Returns the uploads each second.
+async fn measure_upload_rate(
+    client: &ArchiveClient,
+    duration_s: u32,
+    get_read_ms: fn(u32) -> u64,
+) -> f64 {
+    let (put_count, get_count) = (&Cell::new(0), &Cell::new(0));
+    let run_uploader = async |_| {
+        loop {
+            let class = client.upload_permits.apply_urgency(RequestClass::Upload);
+            let options = client.create_upload_options(class, PACK_BYTES);
+            send_timed_request(options, Duration::from_millis(500), put_count).await;
+        }
+    };
+    let send_read = async |index: u32| {
+        sleep(Duration::from_millis(100) * index).await;
+        let options = client.create_read_options(RequestClass::ClientRead, READ_BYTES);
+        send_timed_request(options, Duration::from_millis(get_read_ms(index)), get_count).await;
+    };
+    let traffic = futures::future::join(
+        join_all((0..UPLOADER_COUNT).map(run_uploader)),
+        join_all((0..10 * duration_s).map(send_read)),
+    );
+    let _ = tokio::time::timeout(Duration::from_secs(duration_s.into()), traffic).await;
+    f64::from(put_count.get()) / f64::from(duration_s)
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_yield_to_slow_reads_unless_an_erasure_waits_or_the_latency_lasts() {
+    let packs = PackStore::new(Arc::new(InMemory::new()), Default::default());
+    type LatencyModel = fn(u32) -> u64;
+    // The full rate is 12 uploads a second, and `MIN_PROMOTION_COUNT` permits 8.
+    let phases: [(&str, u32, bool, LatencyModel, Range<f64>); 7] = [
+        ("a slow tail", 60, false, |index| if index % 20 == 19 { 900 } else { 100 }, 11.5..12.2),
+        ("slow reads", 30, false, |_| 900, 0.05..4.0),
+        ("an urgent erasure", 20, true, |_| 900, 7.8..8.5),
+        ("recovery", 10, false, |_| 100, 4.0..12.7),
+        ("recovered", 10, false, |_| 100, 11.0..12.7),
+        ("slow without uploads too", 180, false, |_| 900, 0.2..8.0),
+        ("a lasting change", 10, false, |_| 900, 11.0..12.7),
+    ];
+    for (phase_name, duration_s, is_urgent, get_read_ms, expected_rates) in phases {
+        packs.set_upload_urgency(is_urgent);
+        let rate = measure_upload_rate(&packs.client, duration_s, get_read_ms).await;
+        assert!(expected_rates.contains(&rate), "{phase_name}: {rate} uploads/s");
     }
 }
