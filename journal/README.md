@@ -220,6 +220,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Runs on separate machines](design/separate-machines.md)
 - [The main job on 300 machines](design/full-size.md)
 - [The time of a build and of CI](design/build-time.md)
+- [The redesigned archive path on 60 machines](design/sixty-machines.md)
 
 ## Reviews of the code and the documents
 
