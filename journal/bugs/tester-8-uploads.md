@@ -5,7 +5,7 @@ A model tester who did not write 75f86ce2 read it, and ran development builds as
 ## What failed
 
 - [ARCHIVE-48](archive-48-adoption-beside-stalled-attempt.md) and [ARCHIVE-50](archive-50-batched-pack-in-wrong-archive.md) are fixed.
-- **ARCHIVE-51 is open.** Four services were copied, one group moved, and 25 s later all restarted on their copies. The unchanged services took packs, and 8 of 9 groups were then unreadable
+- **[ARCHIVE-51](archive-51-outdated-copy-of-idle-services.md) was left open, and later partly fixed.** Four services were copied, one group moved, and 25 s later all restarted on their copies. The unchanged services took packs, and 8 of 9 groups were then unreadable
   with the real archive. acfe92bb refused all copies. This follows from the design, in which an upload concerns no other service.
   A call of `record_archive_change` after each PUT would limit the window to about 10 s, for one marker on each service every 5 s. It was not tried, and would change the request bounds of the scenarios.
 

@@ -89,6 +89,9 @@ impl Uploader {
         };
         let result = packs.send_pack(pack, builder, confirmation, &open_requests).await;
         let change = ownership.create_change();
+        // The pack waits for the marker of its own service only. The others get routine markers, so that
+        // a copy of the whole archive becomes outdated on every service.
+        ownership.record_archive_change();
         if result.is_ok() {
             self.engine.stored_packs.record_put(service, change);
         }

@@ -26,7 +26,7 @@ def restart_archives(cluster, directories) -> None:
         archive.start()
 
 
-def reproduce_bug(is_control: bool) -> bool:
+def reproduce_bug(is_control: bool, restart_delay_s: float = 25) -> bool:
     with start_cluster(5, shard_count=1, archive_count=4) as cluster:
         client = cluster.create_client()
         values = write_groups(client, "user", 9, 5_000)
@@ -34,7 +34,7 @@ def reproduce_bug(is_control: bool) -> bool:
         real_directories = [archive.data_directory for archive in cluster.archives]
         copies = [shutil.copytree(path, path.with_suffix(".copy")) for path in real_directories]
         cluster.run_checked_command("move", "user-0/group", "archive")
-        time.sleep(25)
+        time.sleep(restart_delay_s)
         restart_archives(cluster, real_directories if is_control else copies)
         for index in range(1, 9):
             with contextlib.suppress(subprocess.TimeoutExpired):
@@ -46,4 +46,5 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(failures)
 
 
-run_main(reproduce_bug)
+if __name__ == "__main__":
+    run_main(reproduce_bug)
