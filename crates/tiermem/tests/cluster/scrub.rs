@@ -39,7 +39,8 @@ async fn damaged_index_and_log_are_replaced() {
             // A table is verified once it is complete, and only a scrub reads its last byte.
             let select_offset = |path: &PathBuf| match subdirectory {
                 "index" => path.metadata().map_or(0, |file| file.len().saturating_sub(1)),
-                _ => 100,
+                // The header of the first frame. Any later byte may be padding.
+                _ => 20,
             };
             paths.iter().filter(|path| flip_byte(path, select_offset(path)).is_ok()).count()
         };
