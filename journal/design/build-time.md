@@ -39,7 +39,10 @@ So the next steps are boxed futures in `DataService`, and `lto = "off"` in the d
   `cargo xtask regressions` runs all.
 
 Before the last step, a run without any cache took 1,200 s while other work kept the load average between 100 and 400: 453 s to lint and build, 591 s
-for the suites, of which the Python tests were the longest, and 156 s for the scripts. No test failed because of that load. A run without a cache on an idle machine is not measured.
+for the suites, of which the Python tests were the longest, and 156 s for the scripts. No test failed because of that load.
+
+With all steps, built dependencies and a rebuild from `tiermem-storage` up, a run took 600 s beside some other work: 186 s to lint and build, 399 s for the suites, and 15 s for
+the scripts. The Python tests ran alone for the last 113 s. A run without a cache on an idle machine is not measured.
 
 ## Not done
 
