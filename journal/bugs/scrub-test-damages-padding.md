@@ -7,3 +7,6 @@ file was such padding, and the second file had no frame yet. No scrub can or sho
 this cause is inferred. The unchanged test passed 24 of 24 further runs.
 
 The test now inverts byte 20, which is in the header of the first frame. Its assertions are unchanged.
+
+A model reviewer found it as strict, and no bug in the product. It notes that a log which ends in its first block rewrites that block from memory, which would
+repair byte 20 too. None of the 400 first files was that short.

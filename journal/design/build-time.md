@@ -42,7 +42,10 @@ Before the last step, a run without any cache took 1,200 s while other work kept
 for the suites, of which the Python tests were the longest, and 156 s for the scripts. No test failed because of that load.
 
 With all steps, built dependencies and a rebuild from `tiermem-storage` up, a run took 600 s beside some other work: 186 s to lint and build, 399 s for the suites, and 15 s for
-the scripts. The Python tests ran alone for the last 113 s. A run without a cache on an idle machine is not measured.
+the scripts. The Python tests ran alone for the last 113 s. On an idle machine with a warm build, it takes 420 s, of which the Python tests need 380 and all others under 300, so
+their slowest files are the next step. A run without a cache on an idle machine is not measured.
+
+`cargo build --release` without a cache takes 262 s instead of 343 s on an idle VM with 32 vCPUs (one run each).
 
 ## Not done
 

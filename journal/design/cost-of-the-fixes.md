@@ -110,3 +110,17 @@ It also serves 27% and 6% fewer turns there. The third pair reverses all of thes
 The quiet latencies show no order: in each of the first two pairs, the run that waited longer for the host has the higher recall latency. The runs do not show which fix causes a difference.
 
 The tails of the wave are far lower than [those of 901a6887](final-measurements.md), which the manual had. That is no evidence of a gain: the slowest direct read of that VM's disk took 120 to 147 ms.
+
+## bb754afa against acfe92bb
+
+bb754afa adds object TTLs, the early apply, boxed futures, wait counters and the new archive path. These are three alternating runs of
+`turn --groups 3000 --duration 10s`, with `cargo build --release` and the generator of each commit, on 8 of 32 vCPUs of an idle VM. The saturated runs use a tmpfs. No run had an error or a wrong answer.
+
+| Load | Figure | acfe92bb | bb754afa |
+|---|---|---|---|
+| 2,000 turns/s | CPU, us | 1,758; 1,692; 1,806 | 1,760; 1,904; 1,817 |
+| | Recall p99, ms | 2.81; 2.55; 2.75 | 2.72; 2.96; 3.03 |
+| | Commit p99, ms | 5.18; 5.09; 5.40 | 5.28; 5.64; 5.66 |
+| Saturation | Turns/s | 13,469; 16,041; 15,742 | 15,771; 15,147; 16,459 |
+
+At 2,000 turns/s, the median CPU time is 3% higher and the p99 latencies 8 to 9%. The ranges overlap, so three runs cannot tell that from noise.
