@@ -129,6 +129,10 @@ impl Feature {
     /// Shard: the leader stores index pages of format 5, which have all digits of an integer.
     pub const SEARCH_PAGE_FORMAT_5: Self = Self(ClusterVersion::V8);
 
+    /// Shard: a stored index page outlives the removal of a document. The leader proposes
+    /// `ReplaceSearchPages` and `EraseSearchPages`, and serves the peer call `EraseRemovedRows`.
+    pub const REMOVED_PAGE_ROWS: Self = Self(ClusterVersion::V8);
+
     /// Shard: an object may have a TTL, and the leader proposes `ExpireObjects`.
     pub const OBJECT_TTLS: Self = Self(ClusterVersion::V8);
     /// Archive and calls: each service has its own sequence marker, and stored packs wait for it.
