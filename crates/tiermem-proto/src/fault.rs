@@ -91,6 +91,32 @@ pub enum Bug {
     VersionResetAtUpgrade,
     /// The files of the Raft log are not synced.
     SkippedLogSync,
+    /// A hole is punched into a segment that the shard has not fenced.
+    UnfencedHole,
+    /// A hole follows from commands that the log of its holder lacks.
+    HoleFromEarlyRows,
+    /// A shard permits holes in the payloads of groups that it does not own.
+    HoleOutsideRange,
+    /// A payload without locations counts as unreferenced.
+    HoleInUnlocatedPayload,
+    /// A hole is punched into a segment that a read holds.
+    HoleInHeldSegment,
+    /// A hole includes the blocks that its payload shares with others.
+    HoleBeyondPayload,
+    /// A hole is punched before its record is synced.
+    UnsyncedHoleRecord,
+    /// A block of zeros counts as a hole without a record.
+    ZerosAsHole,
+    /// A late read of a freed payload marks its segment as damaged.
+    HoleAsDamage,
+    /// A reference to a freed payload does not count as damage.
+    UncheckedHoleReferences,
+    /// An erasure ignores the freed payloads of a segment.
+    HoleAsErasure,
+    /// Holes are punched below cluster version 8.
+    HoleBeforeUpgrade,
+    /// A new segment reuses a file into which a hole is being punched.
+    ReusedPunchedFile,
     /// A pack accepts a sequence marker that its node has asked for before the PUT.
     EarlierMarker,
     /// An advance of the sequence markers covers the calls that arrive while it runs.
@@ -105,7 +131,7 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 41] = [
+    pub const ALL: [(Self, &str); 54] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
@@ -145,6 +171,19 @@ impl Bug {
         (Self::LeakedCancelledCommit, "leaked-cancelled-commit"),
         (Self::VersionResetAtUpgrade, "version-reset-at-upgrade"),
         (Self::SkippedLogSync, "skipped-log-sync"),
+        (Self::UnfencedHole, "unfenced-hole"),
+        (Self::HoleFromEarlyRows, "hole-from-early-rows"),
+        (Self::HoleOutsideRange, "hole-outside-range"),
+        (Self::HoleInUnlocatedPayload, "hole-in-unlocated-payload"),
+        (Self::HoleInHeldSegment, "hole-in-held-segment"),
+        (Self::HoleBeyondPayload, "hole-beyond-payload"),
+        (Self::UnsyncedHoleRecord, "unsynced-hole-record"),
+        (Self::ZerosAsHole, "zeros-as-hole"),
+        (Self::HoleAsDamage, "hole-as-damage"),
+        (Self::UncheckedHoleReferences, "unchecked-hole-references"),
+        (Self::HoleAsErasure, "hole-as-erasure"),
+        (Self::HoleBeforeUpgrade, "hole-before-upgrade"),
+        (Self::ReusedPunchedFile, "reused-punched-file"),
         (Self::EarlierMarker, "earlier-marker"),
         (Self::RunningAdvance, "running-advance"),
     ];

@@ -133,6 +133,10 @@ impl Feature {
     /// `ReplaceSearchPages` and `EraseSearchPages`, and serves the peer call `EraseRemovedRows`.
     pub const REMOVED_PAGE_ROWS: Self = Self(ClusterVersion::V8);
 
+    /// Shard: its payloads may be freed by holes in segments, which then end with a hole record. The reply
+    /// to `ReadPayloads` has no bytes for such a payload, and the leader serves `ReportFreedCopy`.
+    pub const SEGMENT_HOLES: Self = Self(ClusterVersion::V8);
+
     /// Shard: an object may have a TTL, and the leader proposes `ExpireObjects`.
     pub const OBJECT_TTLS: Self = Self(ClusterVersion::V8);
     /// Archive and calls: each service has its own sequence marker, and stored packs wait for it.
