@@ -130,7 +130,7 @@ impl Feature {
     pub const SEARCH_PAGE_FORMAT_5: Self = Self(ClusterVersion::V8);
 
     /// Shard: a stored index page outlives the removal of a document. The leader proposes
-    /// `ReplaceSearchPages` and `EraseSearchPages`, and serves the peer call `EraseRemovedRows`.
+    /// `ReplaceSearchPages`, and serves the peer call `EraseRemovedRows`.
     pub const REMOVED_PAGE_ROWS: Self = Self(ClusterVersion::V8);
 
     /// Shard: its payloads may be freed by holes in segments, which then end with a hole record. The reply
