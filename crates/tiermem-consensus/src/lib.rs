@@ -8,7 +8,7 @@
 //!
 //! - Votes are withheld until they form a quorum, and a vote must raise the voter's term.
 //! - An acknowledgement that needs the second form of quorum is clamped to the quorum's index.
-//! - Reads are confirmed by heartbeats or by nonces of clients, which the same quorum function counts.
+//! - Reads are confirmed by heartbeats, which the same quorum function counts, or by [`TermState`].
 //! - While two voters are absent, the other three are a *core*, of which a quorum needs two active ones.
 //! - A candidate or a leader that lacks the entry of the commit floor is ignored, and has no quorum.
 //! - Each replica object has a random instance number. Progress and replies belong to one
@@ -29,8 +29,9 @@ mod state;
 pub use message::{Envelope, RecoveryState};
 pub use raft::eraftpb::Entry;
 pub use replica::{
-    AttachmentWrite, CommittedCommand, EarlyCommand, IDLE_TICK_DIVISOR, LogUpdate, MAX_WAIT_TICKS,
-    Output, Proposal, ReadId, Replica, ReplicaOptions, TICK_INTERVAL, has_attachment,
+    AttachmentWrite, CommittedCommand, EarlyCommand, IDLE_TICK_DIVISOR, LeaderState, LogUpdate,
+    MAX_WAIT_TICKS, Output, Proposal, ReadId, Replica, ReplicaOptions, TICK_INTERVAL, TermState,
+    has_attachment,
 };
 pub use state::{AppliedState, Tombstone};
 pub use tiermem_proto::VOTER_COUNT;

@@ -29,7 +29,7 @@ mod startup;
 mod status;
 
 pub use cluster::{can_catch_up, check_peer_versions, convert_to_unknown_outcome, refresh_map};
-pub use data::{Caller, CommitUpload, DataStream, ExportStream, read_small};
+pub use data::{Caller, CommitUpload, DataStream, ExportStream, read_small, report_term};
 pub use node::Node;
 pub use quota::TenantUsage;
 pub use service::NodeService;

@@ -121,6 +121,26 @@ pub enum Bug {
     EarlierMarker,
     /// An advance of the sequence markers covers the calls that arrive while it runs.
     RunningAdvance,
+    /// A client counts the term reports of other clusters, shards and replica instances.
+    UncheckedReportSource,
+    /// A client counts the reports of other terms.
+    UncheckedReportTerm,
+    /// A client accepts a read after one term report.
+    SingleTermReport,
+    /// A client accepts an error without the confirmation of its term.
+    UnconfirmedReadError,
+    /// A follower keeps reporting the first term that it has published.
+    StaleTermState,
+    /// A recovering follower reports its term.
+    RecoveringTermState,
+    /// A leader answers unconfirmed reads before it has applied an entry of its term.
+    TermStateBeforeFirstCommit,
+    /// A leader answers unconfirmed reads in a joint configuration, with a core, or during a change.
+    TermStateWithoutPlainQuorum,
+    /// A leader answers unconfirmed reads before it has applied its commit index.
+    UnappliedReadIndex,
+    /// A deposed leader gives the data of a deleted tenant to a later tenant of the same name.
+    UnconfirmedNamesakeRead,
     /// The deletion of a group subtracts too much from a counter.
     MiscountedDeletion,
     /// The deletion of a group panics.
@@ -131,7 +151,7 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 54] = [
+    pub const ALL: [(Self, &str); 64] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
@@ -186,6 +206,16 @@ impl Bug {
         (Self::ReusedPunchedFile, "reused-punched-file"),
         (Self::EarlierMarker, "earlier-marker"),
         (Self::RunningAdvance, "running-advance"),
+        (Self::UncheckedReportSource, "unchecked-report-source"),
+        (Self::UncheckedReportTerm, "unchecked-report-term"),
+        (Self::SingleTermReport, "single-term-report"),
+        (Self::UnconfirmedReadError, "unconfirmed-read-error"),
+        (Self::StaleTermState, "stale-term-state"),
+        (Self::RecoveringTermState, "recovering-term-state"),
+        (Self::TermStateBeforeFirstCommit, "term-state-before-first-commit"),
+        (Self::TermStateWithoutPlainQuorum, "term-state-without-plain-quorum"),
+        (Self::UnappliedReadIndex, "unapplied-read-index"),
+        (Self::UnconfirmedNamesakeRead, "unconfirmed-namesake-read"),
     ];
 }
 

@@ -83,6 +83,7 @@ impl HostedReplica {
         update_quorum_inputs(host, id, &mut replica);
         let shard = Arc::new(Shard {
             id,
+            instance: replica.instance(),
             range: RwLock::default(),
             load: Default::default(),
             request_count: Default::default(),
@@ -90,6 +91,7 @@ impl HostedReplica {
             inbox: host.inbox.clone(),
             index: host.member.environment.index.clone(),
             view: RwLock::new(create_view(&replica, &row, false)),
+            term_state: Default::default(),
             final_snapshot: OnceLock::new(),
             attachments: Default::default(),
             halt: Default::default(),
@@ -275,6 +277,7 @@ impl HostedReplica {
 
     /// Releases all callers, and publishes that the replica takes no more part in its group.
     pub fn halt(&mut self, host: &ReplicaHost, cause: String) {
+        self.shard.publish_term_state(None);
         self.shard.halt.lock().cause = Some(cause);
         self.queued_proposals.clear();
         self.deferred_commands.clear();
@@ -341,6 +344,7 @@ impl HostedReplica {
 
 impl Drop for HostedReplica {
     fn drop(&mut self) {
+        self.shard.publish_term_state(None);
         self.shard.view.write().leader = None;
         self.end_leadership();
     }

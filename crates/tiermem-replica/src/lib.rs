@@ -35,6 +35,7 @@ mod shard;
 mod snapshot;
 mod snapshot_sessions;
 mod startup;
+mod term_reports;
 mod waiters;
 
 pub use attachments::{

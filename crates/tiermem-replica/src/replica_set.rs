@@ -269,6 +269,8 @@ impl ReplicaSet {
         });
         let Some(mut output) = self.halt_on_violation(id, output)? else { return Ok(None) };
         let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
+        let term_state = hosted.replica.get_term_state().filter(|_| output.removal.is_none());
+        hosted.shard.publish_term_state(term_state);
         for (to, envelope) in output.messages.drain(..) {
             hosted.latency_samples.record_message(to, &envelope);
             self.outgoing.entry(to).or_default().push((id, envelope));

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tiermem_admission::{Stage, begin_stage};
-use tiermem_consensus::{AppliedState, CommittedCommand, Proposal, RecoveryState};
+use tiermem_consensus::{AppliedState, CommittedCommand, Proposal, RecoveryState, TermState};
 use tiermem_control::RowRepair;
 use tiermem_member::node_rows::{REPLICA_PREFIX, encode_shard_key, load_row};
 use tiermem_proto::codec::version::ClusterVersion;
@@ -82,6 +82,8 @@ pub(crate) struct HaltState {
 pub struct Shard {
     /// The shard, or the control group.
     pub id: ShardId,
+    /// See [`TermState::instance`].
+    pub instance: u64,
     /// The applied range; `None` for an empty replica and for the control group.
     pub(crate) range: RwLock<Option<KeyRange>>,
     /// The client requests that this replica has served as the leader.
@@ -94,6 +96,8 @@ pub struct Shard {
     pub(crate) inbox: Inbox,
     pub(crate) index: Arc<dyn Index>,
     pub(crate) view: RwLock<ShardView>,
+    /// See the module `term_reports`.
+    pub(crate) term_state: parking_lot::Mutex<Option<TermState>>,
     pub(crate) leadership_end_signal: tokio::sync::Notify,
     /// The last state of a removed replica, for tasks that still have this handle.
     pub(crate) final_snapshot: OnceLock<ShardSnapshot>,

@@ -13,7 +13,7 @@ use tiermem_admission::Resource;
 use tiermem_proto::api::pipeline_request::Call;
 use tiermem_proto::api::pipeline_response::Result as CallResult;
 use tiermem_proto::api::pipeline_server::Pipeline;
-use tiermem_proto::api::{PipelineRequest, PipelineResponse, ReadResponse};
+use tiermem_proto::api::{PipelineRequest, PipelineResponse, ReadCondition, ReadResponse};
 use tiermem_proto::{Error, Result};
 use tiermem_security::ConnectionHandle;
 use tokio::sync::{Semaphore, mpsc};
@@ -131,7 +131,11 @@ impl Caller {
     async fn answer_request(&self, request: PipelineRequest) -> QueuedResponse {
         let timeout = Duration::from_millis(request.timeout_ms.into());
         let deadline = (!timeout.is_zero()).then(|| Instant::now() + timeout);
-        let result = self.run_call(request.call, deadline).await;
+        let (metrics, mut condition) = (self.service.get_read_path_metrics(), None);
+        let is_read = matches!(request.call, Some(Call::Read(_)));
+        let condition_slot = request.accepts_condition.then_some(&mut condition);
+        let result = self.run_call(request.call, deadline, condition_slot).await;
+        let is_busy = is_read && metrics.record_read(condition.is_some());
         let mut charge = None;
         let result = result.and_then(|mut result| {
             if let CallResult::Read(response) = &mut result {
@@ -148,17 +152,25 @@ impl Caller {
             self.account.charge_response(size_of::<QueuedResponse>() + result.encoded_len())
         });
         let (call_id, result) = (request.call_id, Some(result));
-        (PipelineResponse { call_id, result, voter_ids: Vec::new() }, charge)
+        (PipelineResponse { call_id, result, voter_ids: Vec::new(), condition, is_busy }, charge)
     }
 
-    async fn run_call(&self, call: Option<Call>, deadline: Option<Instant>) -> Result<CallResult> {
+    async fn run_call(
+        &self,
+        call: Option<Call>,
+        deadline: Option<Instant>,
+        condition: Option<&mut Option<ReadCondition>>,
+    ) -> Result<CallResult> {
         let _guard = begin_data_call(&self.connection)?;
         match &call {
             Some(Call::Commit(request)) => {
                 self.service.commit_locally(deadline, request).await.map(CallResult::Commit)
             }
             Some(Call::Read(request)) => {
-                self.service.read_small(deadline, request).await.map(CallResult::Read)
+                self.service.read_small(deadline, request, condition).await.map(CallResult::Read)
+            }
+            Some(Call::TermQuery(query)) => {
+                self.service.report_term(*query).await.map(CallResult::TermReport)
             }
             None => Err(Error::invalid_argument("the request has no call")),
         }

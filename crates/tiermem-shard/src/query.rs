@@ -13,6 +13,7 @@ pub use crate::read::{ReadPlan, ReadPlanner, Slice, plan_read};
 use crate::request_results::RequestBucket;
 use crate::rows::{self, Collector, Garbage, GarbageKind, NamespaceRow, get_row, get_shard_row};
 use crate::split;
+pub use crate::tenant_deletion::has_deleted_tenant;
 use crate::{
     FileRecord, GroupRecord, OverrideAddress, Overrides, PayloadRecord, RequestKey, SegmentFence,
     ShardRecord, Slot, WriteOutcome,

@@ -8,6 +8,7 @@
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::{self, Extension};
 use tiermem_proto::{GroupKey, limits};
+use tiermem_storage::index::IndexRead;
 use tiermem_storage::{Result, StorageError};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -28,6 +29,12 @@ struct TenantFence {
 
 fn encode_fence(tenant: &str) -> Key {
     Key::new(Table::TenantFences).with_bytes(&xxh3_128(tenant.as_bytes()).to_be_bytes())
+}
+
+/// Whether `rows` have the whole deletion of `tenant` that began in `map_version`.
+pub fn has_deleted_tenant(rows: &dyn IndexRead, tenant: &str, map_version: u64) -> Result<bool> {
+    let fence: Extension<TenantFence> = get_row(rows, &encode_fence(tenant))?.unwrap_or_default();
+    Ok(fence.0.map_version >= map_version && fence.0.cursor.is_none())
 }
 
 impl Writer<'_> {

@@ -222,6 +222,9 @@ impl Pipeline for MockNode {
                     pipeline_request::Call::Read(_) => {
                         Read(ReadResponse { streamed: true, ..Default::default() })
                     }
+                    pipeline_request::Call::TermQuery(_) => {
+                        Failure(Error::unavailable("the mock has no replicas").into())
+                    }
                     pipeline_request::Call::Commit(commit) => {
                         let mut request = Request::new(commit);
                         request.metadata_mut().insert(DIRECT_METADATA_KEY, 1.into());
@@ -231,7 +234,7 @@ impl Pipeline for MockNode {
                         }
                     }
                 };
-                Ok(PipelineResponse { call_id, result: Some(result), voter_ids: Vec::new() })
+                Ok(PipelineResponse { call_id, result: Some(result), ..Default::default() })
             }
         };
         Ok(Response::new(request.into_inner().map_ok(answer).try_buffer_unordered(64).boxed()))

@@ -13,6 +13,7 @@ mod output;
 mod preferred_quorum;
 mod reads;
 mod receive;
+mod term_state;
 mod timeouts;
 mod transfer;
 
@@ -30,6 +31,7 @@ use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType, Snapshot}
 use raft::{RawNode, StateRole};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 pub use reads::{MAX_WAIT_TICKS, ReadId};
+pub use term_state::{LeaderState, TermState};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, CommitFloor, LogPosition, NodeId, codec};
 

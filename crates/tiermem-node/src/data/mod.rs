@@ -26,5 +26,6 @@ pub use read::read_small;
 pub(crate) use read::read_stream;
 pub(crate) use read::search::search;
 pub use read::search::{PageWriter, SendToShard};
+pub use read::unconfirmed::report_term;
 pub use upload::CommitUpload;
 pub(crate) use write::delete_namespace;

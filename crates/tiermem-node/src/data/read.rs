@@ -8,6 +8,7 @@ mod export_spool;
 mod inline_source;
 mod permits;
 pub(super) mod search;
+pub(super) mod unconfirmed;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -84,16 +85,18 @@ pub(crate) async fn read_inline(
     tenant: &str,
     request: &api::ReadRequest,
 ) -> Result<api::ReadResponse> {
-    Ok(read(node, tenant, request, LargeData::Inline).await?.0)
+    Ok(read(node, tenant, request, LargeData::Inline, None).await?.0)
 }
 
-/// Returns a `streamed` response without data if the read is too large or slow for a shared stream.
+/// Returns a `streamed` response without data if the read is too large or slow for a shared stream. With
+/// `condition`, the caller accepts an unconfirmed result, for which that is set.
 pub fn read_small<'a>(
     node: &'a Arc<Node>,
     tenant: &'a str,
     request: &'a api::ReadRequest,
+    condition: Option<&'a mut Option<api::ReadCondition>>,
 ) -> BoxFuture<'a, Result<api::ReadResponse>> {
-    Box::pin(async move { Ok(read(node, tenant, request, LargeData::Omitted).await?.0) })
+    Box::pin(async move { Ok(read(node, tenant, request, LargeData::Omitted, condition).await?.0) })
 }
 
 pub(crate) async fn read_stream(
@@ -101,7 +104,7 @@ pub(crate) async fn read_stream(
     tenant: &str,
     request: &api::ReadRequest,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
-    read(node, tenant, request, LargeData::Streamed).await
+    read(node, tenant, request, LargeData::Streamed, None).await
 }
 
 async fn read(
@@ -109,6 +112,7 @@ async fn read(
     tenant: &str,
     request: &api::ReadRequest,
     large_data: LargeData,
+    condition: Option<&mut Option<api::ReadCondition>>,
 ) -> Result<(api::ReadResponse, Option<DataStream>)> {
     limits::validate_read(request)?;
     let group = GroupKey::new(tenant, &request.namespace, &request.group);
@@ -118,7 +122,11 @@ async fn read(
     let start_time = Instant::now();
     let touch_time = (!request.no_touch).then(|| node.member.get_access_time());
     let reader = Reader { node: node.clone(), shard, group, touch_time, flow };
-    let mut first_attempt = Some(reader.confirm_while_fetching(request, &mut permits).await?);
+    let unconfirmed = condition.and_then(|slot| reader.take_unconfirmed_snapshot(tenant, slot));
+    let mut first_attempt = Some(match unconfirmed {
+        Some(snapshot) => (snapshot, None),
+        None => reader.confirm_while_fetching(request, &mut permits).await?,
+    });
     for _ in 0..MAX_RESTARTS {
         let (snapshot, early_fetch) = match first_attempt.take() {
             Some(attempt) => attempt,

@@ -139,6 +139,10 @@ impl Feature {
 
     /// Shard: an object may have a TTL, and the leader proposes `ExpireObjects`.
     pub const OBJECT_TTLS: Self = Self(ClusterVersion::V8);
+
+    /// Map: all nodes answer the term queries of clients.
+    pub const TERM_QUERIES: Self = Self(ClusterVersion::V8);
+
     /// Archive and calls: each service has its own sequence marker, and stored packs wait for it.
     pub const SERVICE_MARKERS: Self = Self(ClusterVersion::V8);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tiermem_consensus::{Proposal, ReadId};
 use tiermem_proto::Error;
 use tiermem_proto::fault::{Bug, is_planted};
-use tiermem_shard::{Outcome, query};
+use tiermem_shard::Outcome;
 use tokio::time::Instant;
 
 use super::HostedReplica;
@@ -86,19 +86,10 @@ impl HostedReplica {
         }
     }
 
-    /// A node whose map lacks the deletion of a tenant would accept its tokens for the data of the
-    /// next tenant of that name, so it serves no read.
     fn take_read_snapshot(&self, host: &ReplicaHost) -> Result<ShardSnapshot, Error> {
         let snapshot = self.shard.take_snapshot();
         if self.has_data() {
-            let extension = host.member.check_index(query::get_shard_extension(&snapshot.rows))?;
-            let (version, fence_version) =
-                (host.member.get_map().version, extension.tenant_fence_version);
-            if version < fence_version {
-                return Err(Error::unavailable(format!(
-                    "the leader has map version {version}, but its shard requires {fence_version}"
-                )));
-            }
+            host.check_tenant_fence(&snapshot)?;
         }
         Ok(snapshot)
     }

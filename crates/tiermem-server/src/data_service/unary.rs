@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use tiermem_client::Client;
-use tiermem_node::{Caller, NodeService, read_small};
+use tiermem_node::{Caller, NodeService, read_small, report_term};
 use tiermem_proto::{Error, Result, api};
 use tokio::time::Instant;
 
 use super::{CallOptions, DataService, attach_request_id};
 use crate::access::Metering;
 use crate::gateway::Effect;
+use crate::monitoring::ReadPathMetrics;
 
 /// A move takes as long as its group is large, so the deadline of the caller is the real limit.
 const FORWARDED_MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -30,15 +31,17 @@ impl DataService {
         attach_request_id(result, request.request_id)
     }
 
-    /// Returns a `streamed` response without data if the client must repeat the read as a stream.
+    /// Returns a `streamed` response without data if the client must repeat the read as a stream. With
+    /// `condition`, the client accepts an unconfirmed result, for which that is set.
     pub async fn read_small<'a>(
         &'a self,
         deadline: Option<Instant>,
         request: &api::ReadRequest,
+        condition: Option<&mut Option<api::ReadCondition>>,
     ) -> Result<api::ReadResponse> {
         let options = CallOptions { deadline, may_forward: false };
         let read = |caller: Caller<'a>| async move {
-            read_small(self.service.get_node()?, caller.tenant, request).await
+            read_small(self.service.get_node()?, caller.tenant, request, condition).await
         };
         let response =
             self.run_call(options, request, Effect::None, Metering::Counted, read).await?;
@@ -46,6 +49,17 @@ impl DataService {
             self.gateway.access.defer_read(&self.principal);
         }
         Ok(response)
+    }
+
+    /// The read that `query` belongs to is counted for the request rate, so the query is not.
+    pub async fn report_term(&self, query: api::TermQuery) -> Result<api::TermReport> {
+        self.authorize("term_query", None, Metering::Exempt).await?;
+        self.get_read_path_metrics().record_term_query(query.needs_quorum);
+        report_term(self.service.get_node()?, query).await
+    }
+
+    pub fn get_read_path_metrics(&self) -> &ReadPathMetrics {
+        &self.gateway.request_metrics.read_paths
     }
 }
 

@@ -5,6 +5,7 @@
 //! | `background_us/STAGE` | The time in which at least one background task was in that stage |
 //! | `requests/OPERATION/count`, `.../total_us`, `.../STAGE_us` | Sums over the requests that have ended |
 //! | `slow_requests/OPERATION/...` | The same for those above `monitoring.slow_request_threshold` |
+//! | `read_confirmations/STEP` | See the module `read_paths` |
 //! | `queue_us/RESOURCE`, `rejections/RESOURCE` | Sums over the work that has asked for admission |
 //!
 //! The module `machine` lists the others.
@@ -48,6 +49,9 @@ fn collect_wait_counters(
                 counters.insert(format!("{prefix}/{stage}_us"), convert_to_us(duration));
             }
         }
+    }
+    for (step, count) in requests.read_paths.list_counts() {
+        counters.insert(format!("read_confirmations/{step}"), count);
     }
     if let Ok(admission) = service.get_admission() {
         for resource in Resource::ALL {

@@ -11,6 +11,7 @@ mod exposition;
 mod history;
 mod machine;
 mod overview;
+mod read_paths;
 mod readiness;
 mod requests;
 mod routes;
@@ -35,6 +36,7 @@ use super::gateway::Gateway;
 use super::security::Security;
 
 pub(super) use self::counters::add_counters;
+pub(super) use self::read_paths::ReadPathMetrics;
 pub(super) use self::requests::{Measured, Operation, RequestMetrics};
 pub(super) use self::routes::handle_request;
 pub(super) use self::slow_requests::RequestTrace;

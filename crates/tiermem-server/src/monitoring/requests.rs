@@ -10,6 +10,7 @@ use prost::Message;
 use tiermem_node::{DataStream, ExportStream};
 use tiermem_proto::{Error, ErrorKind, Result, Tier, api};
 
+use super::read_paths::ReadPathMetrics;
 use super::slow_requests::SlowRequestLog;
 use super::stage_totals::StageTotals;
 use super::usage::UsageTracker;
@@ -146,6 +147,7 @@ pub(crate) struct RequestMetrics {
     errors: IntCounterVec,
     /// The part of `errors` that the cluster has caused, and not the caller.
     failures: IntCounter,
+    pub read_paths: ReadPathMetrics,
     pub(super) usage: UsageTracker,
     pub(super) slow_requests: SlowRequestLog,
     pub(super) stage_totals: StageTotals,
@@ -170,6 +172,7 @@ impl Default for RequestMetrics {
         Self {
             histograms: histograms.collect(),
             durations,
+            read_paths: ReadPathMetrics::default(),
             usage: UsageTracker::default(),
             slow_requests: SlowRequestLog::default(),
             stage_totals: StageTotals::default(),
@@ -197,7 +200,8 @@ impl RequestMetrics {
 
     pub(super) fn collect_families(&self) -> Vec<MetricFamily> {
         let families = [self.durations.collect(), self.errors.collect(), self.failures.collect()];
-        families.into_iter().flatten().filter(|family| !family.get_metric().is_empty()).collect()
+        let families = families.into_iter().chain([self.read_paths.collect_families()]);
+        families.flatten().filter(|family| !family.get_metric().is_empty()).collect()
     }
 
     pub(super) fn count_successes(&self) -> u64 {

@@ -109,7 +109,8 @@ impl Gateway {
     ) -> Result<api::ReadResponse> {
         let handler = async {
             if self.draw_bool(self.call_mix.pipeline_rate) {
-                let response = read_small(service.get_node()?, DEFAULT_TENANT, request).await?;
+                let response =
+                    read_small(service.get_node()?, DEFAULT_TENANT, request, None).await?;
                 if !response.streamed {
                     self.cluster.record_coverage(CoveragePoint::PipelinedRead);
                     return Ok(response);
