@@ -126,6 +126,10 @@ impl Feature {
     /// Shard: the IDs of new packs and backup objects name their archive service.
     pub const PACK_SERVICES: Self = Self(ClusterVersion::V8);
 
+    /// Connections: the end that has accepted one may send messages over it. The handshake shows whether
+    /// the other end supports that, so it needs no activation.
+    pub const REPLY_PATHS: Self = Self(ClusterVersion::V8);
+
     /// Shard: the leader stores index pages of format 5, which have all digits of an integer.
     pub const SEARCH_PAGE_FORMAT_5: Self = Self(ClusterVersion::V8);
 
