@@ -166,6 +166,7 @@ fn import_read(
         ranges: ranges.into_iter().map(import_range_read).collect(),
         traces: traces.into_iter().map(import_trace_read).collect(),
         no_touch: !touch,
+        ..ReadRequest::default()
     }
 }
 

@@ -94,11 +94,13 @@ pub enum Resource {
     PipelineStreams,
     /// The other gRPC streams beyond the first few of each connection. Each takes about 20 KB.
     CallStreams,
+    /// The streams that wait for changes. They hold no other resource meanwhile.
+    Watches,
 }
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -124,6 +126,7 @@ impl Resource {
         Self::StalledMemory,
         Self::PipelineStreams,
         Self::CallStreams,
+        Self::Watches,
     ];
 
     /// The value of the label `resource` in the metrics.
@@ -154,6 +157,7 @@ impl Resource {
             Self::StalledMemory => "stalled_memory",
             Self::PipelineStreams => "pipeline_streams",
             Self::CallStreams => "call_streams",
+            Self::Watches => "watches",
         }
     }
 
@@ -199,7 +203,8 @@ impl Resource {
             | Self::StalledMemory
             | Self::SearchMemory
             | Self::PipelineStreams
-            | Self::CallStreams => scaled,
+            | Self::CallStreams
+            | Self::Watches => scaled,
             _ => limits,
         }
     }
@@ -272,6 +277,8 @@ impl Resource {
             Self::PipelineStreams => Limits { hard_limit: 12_288, ..Limits::new(8192) },
             // The capacity is that of `Calls` and `Forwards` with their queues.
             Self::CallStreams => Limits { hard_limit: 24_576, ..Limits::new(16_384) },
+            // The hard limit is below the 16,384 streams of one connection, which other calls share.
+            Self::Watches => Limits { hard_limit: 14_336, ..Limits::new(12_288) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory | Self::RebuildMemory => Limits::new(64 * MIB),

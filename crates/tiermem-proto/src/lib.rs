@@ -23,6 +23,8 @@ pub mod stop_obstacles;
 pub mod tags;
 mod time;
 mod time_bounds;
+mod token_id;
+mod watch;
 
 /// The generated gRPC API; see `proto/`.
 #[allow(missing_docs, clippy::large_enum_variant)]
@@ -42,6 +44,7 @@ pub use service_ids::ServiceId;
 pub use shard_table::ShardTable;
 pub use time::{AgingClock, AgingTime, TtlTime};
 pub use time_bounds::TimeBounds;
+pub use token_id::{Grant, TokenId};
 
 /// The `known_map_version` for which a node answers with a partial routing at any version.
 pub const ANY_MAP_VERSION: u64 = u64::MAX;
@@ -56,7 +59,7 @@ pub const CLUSTER_IDENTITY_METADATA_KEY: &str = "tiermem-cluster-identity";
 pub const INIT_TOKEN_METADATA_KEY: &str = "tiermem-init-token";
 /// The gRPC metadata entry with which an admin selects the tenant of a call.
 pub const TENANT_METADATA_KEY: &str = "tiermem-tenant";
-/// The gRPC metadata entry in which a forwarding node names the ID of the token of its caller.
+/// The gRPC metadata entry in which a forwarding node names the [`TokenId`] of its caller.
 pub const FORWARDED_TOKEN_METADATA_KEY: &str = "tiermem-forwarded-token";
 /// The gRPC metadata entry with the version of the map in which a forwarding node authorized the call.
 pub const FORWARDED_MAP_VERSION_METADATA_KEY: &str = "tiermem-forwarded-map-version";
@@ -74,6 +77,12 @@ impl From<&str> for api::DeleteNamespaceRequest {
 impl std::fmt::Debug for api::CreateTokenResponse {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_struct("CreateTokenResponse").finish_non_exhaustive()
+    }
+}
+
+impl std::fmt::Debug for api::SignTokenResponse {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("SignTokenResponse").finish_non_exhaustive()
     }
 }
 

@@ -59,6 +59,7 @@ mod unlocated_payloads;
 pub mod uploads;
 mod verify;
 mod version_4_cleanup;
+pub mod watched_rows;
 pub mod write_times;
 mod writer;
 

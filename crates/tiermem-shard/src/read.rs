@@ -82,7 +82,8 @@ impl<'a> ReadPlanner<'a> {
         let planner = get_group(index, group)?.map(|record| {
             let trace_names = request.traces.iter().map(|read| &read.name);
             let names = request.objects.iter().map(|read| &read.name).chain(trace_names);
-            rows::prefetch_objects(index, group, &record, names);
+            let is_unchanged = request.if_changed_since == Some(record.version);
+            rows::prefetch_objects(index, group, &record, names.filter(|_| !is_unchanged));
             Planner {
                 index,
                 group,
@@ -90,7 +91,7 @@ impl<'a> ReadPlanner<'a> {
                 record,
                 parts: Vec::with_capacity(8),
                 slices: Vec::new(),
-                selection_index: 0,
+                selection_index: if is_unchanged { usize::MAX } else { 0 },
                 is_resuming: false,
                 remaining_rows: None,
                 scanner: RangeScanner::default(),

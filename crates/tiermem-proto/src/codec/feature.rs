@@ -141,6 +141,12 @@ impl Feature {
     /// to `ReadPayloads` has no bytes for such a payload, and the leader serves `ReportFreedCopy`.
     pub const SEGMENT_HOLES: Self = Self(ClusterVersion::V8);
 
+    /// Calls: a node serves `Watcher.Watch` and `ReadRequest.if_changed_since`.
+    pub const WATCHES: Self = Self(ClusterVersion::V8);
+
+    /// Map: it has the revocations of signed tokens, and a delta omits an unchanged access table.
+    pub const SIGNED_TOKENS: Self = Self(ClusterVersion::V8);
+
     /// Shard: an object may have a TTL, and the leader proposes `ExpireObjects`.
     pub const OBJECT_TTLS: Self = Self(ClusterVersion::V8);
 

@@ -138,6 +138,7 @@ pub(super) async fn read_group(
         ranges: convert_items(ranges),
         traces: convert_items(traces),
         no_touch: touch == Some(false),
+        if_changed_since: None,
     };
     call.encode_response(call.service.read(call.options, request).await?).await
 }

@@ -148,6 +148,11 @@ impl Changes {
         self.iter().map(|change| change.key)
     }
 
+    /// As [`Self::list_keys`], with the new value of each row, or `None` if it is deleted.
+    pub fn list_rows(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        self.iter().map(|change| (change.key, change.value))
+    }
+
     /// Returns the writes in key order, with `prefix` before each key.
     pub fn to_batch(&self, prefix: &[u8]) -> WriteBatch {
         let convert = |Change { key, value, .. }| {
