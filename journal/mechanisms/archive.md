@@ -67,6 +67,9 @@ about 10 s, and there is one at least every five minutes. If the control leader 
 No payload loses a local copy or its previous pack until a marker on the service of its new pack has followed the upload. One marker covers all
 earlier packs of that service. A service gets at most one a second for demotions, and one at once for a move, a repair or an eviction.
 
+No service gets a marker while another one answers as an outdated copy. The writer of a marker asks all services for theirs, at most once a second, and waits
+2 s for each, or 0.5 s for one that has missed the previous such *survey*.
+
 Between its PUT and its verification, a pack is *stored*. It belongs to its open attempt, and counts as no copy.
 
 | Event | A stored pack of a demotion or an eviction |

@@ -193,7 +193,10 @@ async fn run_advances(manager: Arc<ClaimManager>, id: ServiceId) {
                 if let Err(error) = advances::advance_service(&manager, id, urgency).await {
                     tracing::debug!(%error, service = %id, "cannot record a sequence marker");
                     sleep(TICK_INTERVAL).await;
-                    schedule.state.lock().services.entry(id).or_default().last_start_time = None;
+                    // The repetition keeps the interval of its urgency, so a failure adds no work.
+                    let mut state = schedule.state.lock();
+                    let current = &mut state.services.entry(id).or_default().urgency;
+                    *current = Some(current.map_or(urgency, |current| current.min(urgency)));
                 }
             }
         }

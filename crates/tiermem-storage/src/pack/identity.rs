@@ -55,6 +55,7 @@ pub(super) struct ArchiveChecks {
     whole: SharedCheck,
     pub sequence: SharedCheck,
     pub registration: SharedCheck,
+    pub survey: SharedCheck,
 }
 
 impl PackStore {

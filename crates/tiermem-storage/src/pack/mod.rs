@@ -36,6 +36,7 @@ mod routing_tests;
 mod sequence;
 mod service_markers;
 mod service_selection;
+mod service_survey;
 mod services;
 mod settings;
 mod shared_check;

@@ -1,4 +1,4 @@
-//! Gives each service its own sequence marker, so that no request for a pack concerns another service.
+//! Gives each service its own sequence marker, so that no pack waits for a write to another service.
 //!
 //! A writer is *bound* to the service whose ID is in the low 32 bits of its own ID, and has one number.
 //! In an archive of one service, all writers are bound to it. The writers of cluster version 7, of an
@@ -7,6 +7,7 @@
 //! - Any other marker is replaced only by an advance of all services, because any may have its packs.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ pub(super) struct MarkerState {
     pub check: SharedCheck,
     /// The check of the whole archive that follows if the service lacks its marker.
     pub fallback_check: SharedCheck,
+    /// Whether the latest survey has timed out here.
+    pub has_missed_survey: AtomicBool,
     /// Whether the latest check of the identity, in any scope, has not succeeded.
     pub has_failed_check: Mutex<bool>,
     /// The latest marker of this process, unless it has tried to write the next one.
@@ -121,13 +124,21 @@ impl PackStore {
         }
         let marker @ (writer_id, number) = self.take_next_marker(service, &replaced, random);
         // A wrong archive must not get a PUT every few seconds.
-        if number == 1 && !self.has_bound_markers(service, &replaced).await? {
-            self.check_markers_on(&[service], NEW_CHECK).await?;
-            return Ok(None);
+        if number == 1 {
+            if !self.has_bound_markers(service, &replaced).await? {
+                self.check_markers_on(&[service], NEW_CHECK).await?;
+                return Ok(None);
+            }
+            self.survey_services().await?;
         }
-        self.write_bound_marker(service, marker).await?;
         let added = SequenceMarkers::from([(writer_id, vec![number])]);
-        let confirmation = self.confirm_markers(&service.client, &replaced, &added).await;
+        let write = async {
+            self.write_bound_marker(service, marker).await?;
+            Result::<_>::Ok(self.confirm_markers(&service.client, &replaced, &added).await)
+        };
+        let survey = async { if number == 1 { Ok(()) } else { self.survey_services().await } };
+        let (confirmation, survey) = futures::join!(write, survey);
+        let confirmation = confirmation?.and(survey.map_err(Into::into));
         self.finish_marker(service, marker, confirmation.is_ok()).await;
         confirmation?;
         Ok(Some(MarkerUpdate { replaced, added, results: vec![(id, Ok(()))] }))

@@ -8,6 +8,7 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use tiermem_proto::{BootId, Epoch, ShardId};
 
+use super::super::identity::MAX_CHECK_AGE;
 use super::super::{ArchiveServices, CheckError, Confirmation, OpenRequests, PackBuilder};
 use super::*;
 
@@ -84,15 +85,21 @@ fn create_id(packs: &PackStore, index: usize) -> PackId {
 }
 
 #[tokio::test(start_paused = true)]
-async fn advance_and_check_need_only_their_service() {
+async fn advance_and_check_need_no_answer_of_another_service() {
     let [first, second] = [(); 2].map(|()| create_store());
     let packs = start_node(&[("a", &first), ("b", &second)], None);
     assert!(advance_service(&packs, 0).await.unwrap());
     set_latency(&second, HANG);
+    // Only this advance waits for a survey.
+    assert!(!advance_service(&packs, 0).await.unwrap());
     let initial_count = packs.get_traffic().claim_requests;
     assert!(!advance_service(&packs, 0).await.unwrap());
     assert!(check_service(&packs, 0).await);
     assert_eq!(packs.get_traffic().claim_requests - initial_count, 3);
+    tokio::time::sleep(MAX_CHECK_AGE).await;
+    let start_time = tokio::time::Instant::now();
+    advance_service(&packs, 0).await.unwrap();
+    assert!(start_time.elapsed() <= Duration::from_millis(500));
 
     advance_service(&packs, 1).await.unwrap_err();
     set_latency(&second, Duration::ZERO);
@@ -114,6 +121,28 @@ async fn outdated_copy_of_a_service_is_refused_and_gets_no_marker() {
         assert_eq!([check_service(packs, 0).await, check_service(packs, 1).await], [false, true]);
     }
     assert_eq!(first.list(None).count().await, outdated.list(None).count().await);
+}
+
+/// ARCHIVE-51
+#[tokio::test(start_paused = true)]
+async fn unchanged_service_gets_no_marker_beside_an_outdated_one() {
+    let [first, second] = [(); 2].map(|()| create_store());
+    let leader = start_node(&[("a", &first), ("b", &second)], None);
+    advance_service(&leader, 0).await.unwrap();
+    let outdated = fork_store(&first).await;
+    advance_service(&leader, 0).await.unwrap();
+    let current = fork_store(&first).await;
+    replace_objects(&first, &outdated).await;
+    let node = start_node(&[("a", &first), ("b", &second)], Some(&leader));
+    tokio::time::sleep(MAX_CHECK_AGE).await;
+    let object_count = second.list(None).count().await;
+    for packs in [&leader, &leader, &node] {
+        advance_service(packs, 1).await.unwrap_err();
+    }
+    assert_eq!(second.list(None).count().await, object_count);
+
+    replace_objects(&first, &current).await;
+    assert!(!advance_service(&leader, 1).await.unwrap());
 }
 
 async fn exchange_objects(first: &Store, second: &Store) {
