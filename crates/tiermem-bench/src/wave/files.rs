@@ -104,7 +104,8 @@ impl WaveFiles {
         let cooling_age = policy.recall_window + Policy::new(layout.config).get_touch_granularity();
         let idle_time = cooling_age.saturating_sub(layout.lead_time);
         let retained_sizes = draw_sizes(layout.retained_bytes, MEAN_FILE_BYTES, rng);
-        let returning_sizes = vec![RETURNING_FILE_BYTES; sizes.len() / FILES_PER_RETURNING_GROUP];
+        let returning_count = sizes.len().div_ceil(FILES_PER_RETURNING_GROUP);
+        let returning_sizes = vec![RETURNING_FILE_BYTES; returning_count];
         Self {
             due: create_groups("due", &sizes, 1, idle_time),
             retained: create_groups("retained", &retained_sizes, 1, RETAINED_IDLE_TIME),
