@@ -150,6 +150,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The cluster time as an interval](design/time-bounds.md)
 - [A TTL starts with a later log entry](design/ttl-stamps.md)
 - [The TTL of an object](design/object-ttls.md)
+- [Sessions that destroy no item](design/session-removals.md)
 - [Erasure](design/erasure.md)
 - [The duration of an erasure](design/erasure-duration.md)
 

@@ -4,7 +4,7 @@
 
 **Cause.** The session replaced all items of a fresh snapshot, although the summary ends at the response.
 
-**Fix.** The session records where the items of its latest response end, and replaces only that prefix. It refuses any other response ID, and a response with fewer items than the prefix. See [the rules](../mechanisms/openai-agents.md#manual-compaction). The record uses the existing lookup of the running compaction; if that finds nothing, the result is a refusal.
+**Fix.** The session records where the items of its latest response end, and replaces only that prefix. It refuses any other response ID, and a response with fewer items than the prefix. See [the rules](../mechanisms/openai-agents.md). The record uses the existing lookup of the running compaction; if that finds nothing, the result is a refusal.
 
 **Tests.** The three tests `test_compaction_of_a_response_*`.
 

@@ -1,25 +1,28 @@
-# Mechanisms of the OpenAI Agents session
+# Mechanisms of the OpenAI Agents sessions
 
-These are the exact rules behind [the manual's page](../../docs/guide/openai-agents.md).
+These are the exact rules behind [the manual's page](../../docs/guide/openai-agents.md). [The design](../design/session-removals.md) has the reasons.
 
-## Delegating classes
+## The log
 
-Each read through a compaction session that wraps a delegating class is refused, even if no compaction is due. If the class reads from a preloaded cache, or in another task or thread,
-the compaction is refused at the latest when it deletes.
+Items and markers are values named by their index, and each change appends. An item is removed if it has a TTL, or if a later marker covers it. A marker has the first covered name in its metadata.
+A read goes backward, in pages of 64, 1,024 and 10,000 objects, and jumps over what a marker covers. A marker that removes all items covers the whole log.
 
-Through a delegating class, the SDK calls `clear_session` and then `add_items`. The session detects that from the running calls of its process, which has these limits:
+| Situation | Commit of a removal |
+|---|---|
+| Normal | The marker, the new items, and the TTLs of the removed items and of the marker |
+| More TTLs than a commit has operations | The same with the first TTLs. Further commits set the others, and that of the marker last. |
+| Cluster version 7 | No TTLs |
+| Quota or full tier, without new items | Only the TTLs of the items |
 
-- While the SDK replaces the items of any class of yours, even one with another store, each `clear_session` and `pop_item` of a `TiermemSession` in that process is
-  refused. After such a refusal, so are the appends to that session. Repeat the call when the replacement has ended.
-- If the class has emptied its cache or another store before its deletion is refused, the SDK may fail to refill it. Reload it from the `TiermemSession`.
-- A delegating class may call `clear_session` only while its own `clear_session` runs, and `pop_item` only then or once for each call of its own `pop_item`. Any other call, such as a flush of deferred writes,
-  may belong to a compaction that has ended, and is refused. The refusal of a second pop undoes the first, by a commit that is conditional on the version of that pop. Use `replace_items` there.
-- Outside a session class, `clear_session` and `pop_item` delete what they are asked to. Code that replays them, for example for another process, must use `replace_items` for a compaction.
+An item that a compaction keeps behind its summary is written again, and its old object is deleted. A restore removes the TTLs, and deletes the markers in its last commit.
 
-## Manual compaction
+## A model's compaction item in Python
 
-The SDK skips it, even with `force`, if the items change between its two reads before the model call.
+A run is current if the newest item is the last one that it has read or appended. That ID is kept in its `RunContextWrapper` for each session object, or by the SDK's compaction session.
+A current run marks each call that it stores without a result. A batch with the results of earlier calls is current if those calls are marked, and only their results have followed.
+A run that is not current omits the compaction items after the last user message of its batch.
 
-After each run, the SDK reads the session to decide on a compaction. That read records the response ID, the digests of the items in the exchange, and the tail ID: the version and the index of the
-newest item, if no other writer came between the run's read and its appends. A compaction by response ID replaces the items up to that tail ID, if they are a subsequence of the exchange.
-If a compaction through the same object replaces only items of the exchange, up to the tail ID, its summary counts as part of the exchange, and the tail ID moves to its last item.
+## A model's compaction item in TypeScript
+
+Each context has a stack of open runs, with the items that each has seen. A read opens a run, except the one directly before `replaceHistoryWithCompaction` or `clearSession`, and those before a `replace_suffix` transaction or
+the results of earlier calls. A write belongs to the innermost run, and ends it if its last item is an assistant message. A call that awaits its approval has the view of its run in its metadata.

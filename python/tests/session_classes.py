@@ -2,20 +2,12 @@
 
 import asyncio
 import base64
-import contextvars
-import functools
 import json
-from contextlib import suppress
 
 from agents.extensions.memory import EncryptedSession
 
-from tiermem import TiermemError
-from tiermem.openai_agents import TiermemSession
-
 DISPATCHERS = {
     "inline": lambda call: call,
-    "shielded": asyncio.shield,
-    "empty context": lambda call: contextvars.Context().run(asyncio.create_task, call),
     "thread": lambda call: asyncio.get_running_loop().run_in_executor(None, asyncio.run, call),
 }
 
@@ -59,11 +51,6 @@ class ProxySession:
         return getattr(self.target, name)
 
 
-class AuditingProxySession(ProxySession):
-    async def add_items(self, items):
-        await self.target.add_items(items)
-
-
 class SingleAppendsMixin:
     async def add_items(self, items):
         for item in items:
@@ -76,61 +63,14 @@ class PoppingClearMixin:
             pass
 
 
-class SuppressedErrorMixin:
-    async def clear_session(self):
-        with suppress(TiermemError):
-            await super().clear_session()
-
-
-class SoftDeletionMixin:
-    hidden_count = 0
-
+class WindowMixin:
     async def get_items(self, limit=None):
-        return (await super().get_items(limit))[self.hidden_count :]
-
-    async def clear_session(self):
-        self.hidden_count = len(await super().get_items())
-
-
-class CacheMixin:
-    cached_items = None
-
-    async def get_items(self, limit=None):
-        if self.cached_items is None:
-            self.cached_items = await super().get_items()
-        return self.cached_items[-(limit or 0) :]
-
-    async def add_items(self, items):
-        await super().add_items(items)
-        self.cached_items += items
-
-    async def clear_session(self):
-        self.cached_items = []
-        await super().clear_session()
-
-
-class WindowSession(TiermemSession):
-    async def get_items(self, limit=None):
-        return (await super().get_items(limit))[-2:]
-
-
-class ObservedReadsSession(TiermemSession):
-    async def get_items(self, limit=None):
-        return await super().get_items(limit)
+        return (await super().get_items(limit))[-4:]
 
 
 def combine_classes(*bases):
     return type("CustomSession", bases, {})
 
 
-def override_instance_method(session):
-    @functools.wraps(session.add_items)
-    async def add_items(items):
-        await TiermemSession.add_items(session, items)
-
-    session.add_items = add_items
-    return session
-
-
-def encrypt_session(session, session_type=EncryptedSession):
-    return session_type("chat", session, encryption_key="key")
+def encrypt_session(session):
+    return EncryptedSession("chat", session, encryption_key="key")

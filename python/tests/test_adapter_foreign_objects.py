@@ -266,6 +266,9 @@ def test_session_keeps_foreign_objects(client, namespace):
         assert await session.get_items() == items[1:]
         for _ in range(2):
             await session.clear_session()
+        assert await session.restore_items(1) == 3
+        await session.clear_session()
+        assert await session.purge_items() == 8
 
     asyncio.run(change_items())
     assert describe_objects(group) == expected

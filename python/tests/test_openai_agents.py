@@ -90,6 +90,7 @@ def test_objects_that_are_no_items_are_skipped(client: Client, group: Group, dat
     asyncio.run(session.add_items([second]))
     assert asyncio.run(session.get_items()) == [first, second]
     assert [asyncio.run(session.pop_item()) for _ in range(3)] == [second, first, None]
+    asyncio.run(session.purge_items())
     assert set(group.read(["9 notes", "notes", f"{1:012}"]).objects) == {"9 notes", "notes"}
 
 
@@ -157,6 +158,7 @@ def test_replace_items_is_conditional_on_the_snapshot(client: Client, namespace:
 def test_codec_converts_every_stored_item(client: Client, namespace: str) -> None:
     codec, items = Base64Codec(), [create_item(text) for text in "abc"]
     session = TiermemSession("session", client, namespace=namespace, codec=codec)
+    asyncio.run(session.add_items(items))
     asyncio.run(session.replace_items(items[:1]))
     asyncio.run(session.add_items(item for item in items[1:]))
     stored_values = asyncio.run(TiermemSession("session", client, namespace=namespace).get_items())
@@ -169,7 +171,8 @@ def test_codec_converts_every_stored_item(client: Client, namespace: str) -> Non
 @pytest.mark.parametrize("convert_item", [int, lambda item: None], ids=["exception", "None"])
 def test_failing_codec_changes_nothing(client: Client, namespace: str, convert_item: Any) -> None:
     session, items = TiermemSession("session", client, namespace=namespace), [create_item("a")]
-    version = asyncio.run(session.replace_items(items))
+    asyncio.run(session.add_items(items))
+    version = asyncio.run(session.get_snapshot()).version
     codec = SimpleNamespace(encode=convert_item, decode=convert_item)
     failing = TiermemSession("session", client, namespace=namespace, codec=codec)
     reads = [failing.get_items(), failing.pop_item()]
@@ -190,7 +193,8 @@ def test_argument_that_is_no_list_of_items_changes_nothing(
     client: Client, namespace: str, items: Any, codec: Any
 ) -> None:
     session = TiermemSession("session", client, namespace=namespace, codec=codec)
-    version = asyncio.run(session.replace_items([create_item("a")]))
+    asyncio.run(session.add_items([create_item("a")]))
+    version = asyncio.run(session.get_snapshot()).version
     for method in (session.replace_items, session.add_items):
         with pytest.raises(TypeError, match="items must be"):
             asyncio.run(method(items))

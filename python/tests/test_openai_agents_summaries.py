@@ -7,13 +7,11 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
-from agents import Agent, Model, ModelResponse, RunConfig, Runner, Usage, function_tool
+from agents import Agent, Model, ModelResponse, Runner, Usage, function_tool
 from agents.memory import OpenAIResponsesCompactionSession
-from agents.run_config import ModelInputData
 from agents.testing import assistant_message, function_call
 from session_classes import encrypt_session
 
-from tiermem import ConflictError
 from tiermem.openai_agents import CompactionRefusedError, TiermemSession
 
 
@@ -81,77 +79,6 @@ def chat(request, client, namespace):
     return Chat(client, namespace, request.param)
 
 
-def compact_response(session, response_id):
-    asyncio.run(session.run_compaction({"force": True, "response_id": response_id}))
-
-
-def test_compaction_of_a_response_keeps_the_later_turns(chat):
-    chat.run_turn(chat.open_session(), "a")
-    response_id = chat.run_turn(session := chat.open_session(can_compact=True), "b")
-    chat.run_turn(chat.open_session(), "c")
-    compact_response(session, response_id)
-    assert chat.read_history() == ["ab", "c"]
-
-
-def test_compaction_of_a_response_does_not_undo_a_pop(chat):
-    response_id = chat.run_turn(session := chat.open_session(can_compact=True), "a")
-    asyncio.run(chat.open_session().pop_item())
-    with pytest.raises(ConflictError, match="have been removed"):
-        compact_response(session, response_id)
-    assert chat.compaction_count == 0
-
-
-@pytest.mark.parametrize("case", ["earlier response", "other object", "limited run"])
-def test_compaction_of_a_response_that_may_lack_items_is_refused(chat, case):
-    first_id = chat.run_turn(session := chat.open_session(can_compact=True), "a")
-    config = RunConfig(session_settings={"limit": 1} if case == "limited run" else None)
-    second_id = chat.run_turn(session, "b", run_config=config)
-    if case == "other object":
-        session = chat.open_session(can_compact=True)
-    with pytest.raises(CompactionRefusedError, match="Omit response_id"):
-        compact_response(session, first_id if case == "earlier response" else second_id)
-    assert (chat.read_history(), chat.compaction_count) == (["a", "b"], 0)
-
-
-@pytest.mark.parametrize("hides_item", [False, True])
-def test_compaction_of_a_response_compares_the_filtered_input(chat, hides_item):
-    def filter_input(call):
-        documents = [{"role": "developer", "content": "document"}] * 2
-        return ModelInputData(documents + call.model_data.input[hides_item:], None)
-
-    chat.run_turn(session := chat.open_session(can_compact=True), "a")
-    config = RunConfig(call_model_input_filter=filter_input)
-    response_id = chat.run_turn(session, "b", run_config=config)
-    with pytest.raises(CompactionRefusedError, match="filter") if hides_item else nullcontext():
-        compact_response(session, response_id)
-    assert chat.read_history() == (["a", "b"] if hides_item else ["ab"])
-
-
-@pytest.mark.parametrize("first_compaction", ["automatic", "response", "input"])
-def test_compaction_of_a_response_follows_its_earlier_compaction(chat, first_compaction):
-    chat.run_turn(session := chat.open_session(can_compact=True), "a")
-    chat.is_compaction_due = first_compaction == "automatic"
-    response_id = chat.run_turn(session, "b")
-    if first_compaction != "automatic":
-        compact_response(session, response_id if first_compaction == "response" else None)
-    chat.run_turn(chat.open_session(), "c")
-    for expected_count in 2, 3:
-        compact_response(session, response_id)
-        assert (chat.read_history(), chat.compaction_count) == (["ab", "c"], expected_count)
-
-
-@pytest.mark.parametrize("first_compaction", ["automatic", "input"])
-def test_compaction_of_a_limited_response_is_refused_after_another_one(chat, first_compaction):
-    chat.run_turn(session := chat.open_session(can_compact=True), "a")
-    chat.is_compaction_due = first_compaction == "automatic"
-    response_id = chat.run_turn(session, "b", run_config=RunConfig(session_settings={"limit": 0}))
-    if first_compaction == "input":
-        compact_response(session, None)
-    with pytest.raises((CompactionRefusedError, ConflictError)):
-        compact_response(session, response_id)
-    assert (list_facts(asyncio.run(session.get_items())), chat.compaction_count) == (["a", "b"], 1)
-
-
 @pytest.mark.parametrize("is_forced", [False, True])
 @pytest.mark.parametrize("limit", [0, 3, 4])
 def test_manual_compaction_deletes_no_item_beyond_the_default_limit(chat, limit, is_forced):
@@ -197,6 +124,15 @@ def test_compaction_passes_no_decoded_value_to_the_codec(chat):
     chat.run_turn(session, "b")
     items = asyncio.run(chat.open_session(codec=codec).get_items())
     assert [item["encrypted_content"] for item in items] == ["fact-a fact-b"]
+
+
+def test_turns_that_the_summary_of_a_response_lacks_can_be_restored(chat):
+    response_id = chat.run_turn(session := chat.open_session(can_compact=True), "a")
+    chat.run_turn(chat.open_session(), "b")
+    asyncio.run(session.run_compaction({"force": True, "response_id": response_id}))
+    assert chat.read_history() == ["a"]
+    asyncio.run(chat.open_session().restore_items())
+    assert chat.read_history() == ["a", "b", "a"]
 
 
 def test_automatic_compaction_keeps_the_turn_that_a_codec_has_redacted(client, namespace):

@@ -17,7 +17,6 @@ from agents import (
     RunHooks,
     Runner,
     RunState,
-    SessionSettings,
     SQLiteSession,
     function_tool,
     output_guardrail,
@@ -27,7 +26,7 @@ from agents.memory import OpenAIResponsesCompactionSession
 from agents.testing import ModelStep, ScriptedModel, assistant_message, function_call
 from cryptography.fernet import InvalidToken
 from openai.types.responses import Response, ResponseCompactionItem, ResponseCompletedEvent
-from session_classes import DISPATCHERS, DelegatingSession
+from session_classes import DelegatingSession
 
 from tiermem import (
     Client,
@@ -39,7 +38,7 @@ from tiermem import (
     _group,
     _session_items,
 )
-from tiermem.openai_agents import CompactionRefusedError, TiermemSession
+from tiermem.openai_agents import TiermemSession
 
 SUMMARY = {"type": "compaction", "encrypted_content": "summary"}
 ITEM: Any = {"role": "user", "content": "from another writer"}
@@ -114,12 +113,14 @@ def test_compaction_and_clearing_keep_the_ttl_and_the_target(
         asyncio.run(wrap_session(session).run_compaction({"force": True}))
     assert asyncio.run(session.get_items()) == [SUMMARY]
     asyncio.run(session.clear_session())
+    asyncio.run(session.purge_items())
     assert (asyncio.run(session.get_items()), group.get_overrides()) == ([], expected)
 
 
-def test_clearing_deletes_a_group_without_overrides(session: TiermemSession, group: Group) -> None:
+def test_purging_deletes_a_group_without_overrides(session: TiermemSession, group: Group) -> None:
     run_turn(session)
     asyncio.run(session.clear_session())
+    asyncio.run(session.purge_items())
     assert group.stat().version == 0
 
 
@@ -131,7 +132,7 @@ def test_refused_replacement_changes_nothing(session: TiermemSession, group: Gro
     assert group.stat().version == version
 
 
-def test_compaction_deletes_expired_encrypted_items(session: TiermemSession) -> None:
+def test_compaction_removes_expired_encrypted_items(session: TiermemSession) -> None:
     encrypted = EncryptedSession("chat", session, encryption_key="key", ttl=3600)
     with mock.patch("time.time", return_value=time.time() - 7200):
         asyncio.run(encrypted.add_items([ITEM] * 250))
@@ -161,22 +162,11 @@ def test_pop_with_a_wrong_key_deletes_nothing(session: TiermemSession) -> None:
     assert asyncio.run(encrypted.get_items()) == [ITEM] * 4
 
 
-def test_pop_with_a_wrong_key_through_nested_wrappers_deletes_nothing(session: Any) -> None:
+def test_items_that_a_wrong_key_has_popped_through_a_wrapper_can_be_restored(session: Any) -> None:
     encrypted = EncryptedSession("chat", wrap_session(session), encryption_key="first")
     asyncio.run(encrypted.add_items([ITEM] * 5))
-    with pytest.raises(InvalidToken):
-        asyncio.run(EncryptedSession("chat", wrap_session(session), "second").pop_item())
-    assert asyncio.run(encrypted.pop_item()) == ITEM
-    assert asyncio.run(encrypted.get_items()) == [ITEM] * 4
-
-
-@pytest.mark.parametrize("dispatcher", ["shielded", "thread"])
-def test_pop_whose_key_nothing_can_check_deletes_nothing(session: Any, dispatcher: str) -> None:
-    inner: Any = DelegatingSession(lambda: session, DISPATCHERS[dispatcher])
-    encrypted = EncryptedSession("chat", inner, encryption_key="first")
-    asyncio.run(encrypted.add_items([ITEM] * 5))
-    with pytest.raises(InvalidArgumentError, match="can check its key"):
-        asyncio.run(EncryptedSession("chat", inner, encryption_key="second").pop_item())
+    assert not asyncio.run(EncryptedSession("chat", wrap_session(session), "second").pop_item())
+    assert asyncio.run(session.restore_items()) == 5
     assert asyncio.run(encrypted.get_items()) == [ITEM] * 5
 
 
@@ -212,62 +202,13 @@ def test_replacement_through_a_class_stores_no_plaintext_in_an_empty_session(
     assert SUMMARY not in asyncio.run(session.get_items())
 
 
-@pytest.mark.parametrize(
-    ("is_deferred", "has_attribute"),
-    [
-        (False, False),
-        (True, True),
-        pytest.param(
-            True,
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="ADAPTER-132: it equals a plain call"
-            ),
-        ),
-    ],
-)
-def test_replacement_in_another_task_stores_no_plaintext_in_an_empty_session(
-    session: Any, is_deferred: bool, has_attribute: bool
-) -> None:
-    deferred_items = []
-
-    class ReplacingSession(DelegatingSession):
-        async def replace_items(self, items: Any) -> None:
-            if is_deferred:
-                deferred_items.extend(items)
-            else:
-                await asyncio.create_task(session.replace_items(items))
-
-    inner: Any = ReplacingSession(lambda: session, asyncio.create_task)
-    inner.session = session if has_attribute else None
-    encrypted = EncryptedSession("chat", inner, encryption_key="key")
-    with suppress(InvalidArgumentError):
-        asyncio.run(encrypted.replace_items([SUMMARY]))
-        if is_deferred:
-            asyncio.run(session.replace_items(deferred_items))
-    assert SUMMARY not in asyncio.run(session.get_items())
-
-
-def test_manual_compaction_respects_the_limit_of_an_outer_encrypted_session(session: Any) -> None:
-    encrypted = EncryptedSession("chat", wrap_session(session), encryption_key="key")
-    encrypted.session_settings = SessionSettings(limit=2)
-    asyncio.run(encrypted.add_items([ITEM] * 3))
-    with pytest.raises(CompactionRefusedError, match="limit 2 hides"):
-        asyncio.run(encrypted.run_compaction({"force": True}))
-    assert asyncio.run(encrypted.get_items(10)) == [ITEM] * 3
-
-
-@pytest.mark.parametrize(
-    "mode", ["plain", "streamed", "encrypted", "compacting", "resumed", "live"]
-)
+@pytest.mark.parametrize("mode", ["plain", "streamed", "compacting", "resumed", "live"])
 @pytest.mark.parametrize("change", ["none", "append", "clear"])
 def test_compaction_item_of_a_model_is_stored_only_without_another_writer(
     session: Any, client: Client, group: Group, mode: str, change: str
 ) -> None:
     other: Any = TiermemSession(group.name, client, namespace=group.namespace)
-    if mode == "encrypted":
-        session, other = (EncryptedSession("chat", s, "key") for s in (session, other))
-    elif mode == "compacting":
+    if mode == "compacting":
         session = wrap_session(session, is_enabled=False)
 
     @function_tool(needs_approval=mode in ("resumed", "live"))
@@ -300,10 +241,16 @@ def test_compaction_item_of_a_model_is_stored_only_without_another_writer(
         return await other.get_items()
 
     items = asyncio.run(run_agent())
-    # A deserialized run has not read the history, so it is unknown what its model has seen.
     has_summary = any(item.get("type") == "compaction" for item in items)
-    assert has_summary == (change == "none" and mode != "resumed")
+    assert has_summary == (change == "none")
     assert (items[-1]["role"], ITEM in items) == ("assistant", change == "append")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-132: it equals a plain call")
+def test_conditional_replacement_stores_no_plaintext_in_an_empty_session(session: Any) -> None:
+    with suppress(InvalidArgumentError):
+        asyncio.run(EncryptedSession("chat", session, "key").replace_items([SUMMARY], if_version=0))
+    assert asyncio.run(session.get_items()) == []
 
 
 def test_resumed_run_does_not_hide_a_later_run_with_the_same_context(session: Any) -> None:
@@ -328,13 +275,6 @@ def test_resumed_run_does_not_hide_a_later_run_with_the_same_context(session: An
     items = asyncio.run(run_agents())
     assert items[-1]["role"] == "assistant"
     assert "compaction" not in [item.get("type") for item in items]
-
-
-def test_encryption_of_another_session_refuses_no_replacement(session: Any, client: Client) -> None:
-    other = TiermemSession(session.session_id, client, namespace="other")
-    encrypted = EncryptedSession(session.session_id, other, encryption_key="key")
-    asyncio.run(session.replace_items([SUMMARY]))
-    assert (asyncio.run(session.get_items()), encrypted.underlying_session) == ([SUMMARY], other)
 
 
 @pytest.mark.parametrize("encryption", ["none", "inner", "outer"])
@@ -405,7 +345,7 @@ def test_compaction_item_that_is_held_until_an_approval_is_checked(
 
 
 @pytest.mark.parametrize("is_applied", [True, False])
-def test_run_resumes_after_an_interrupted_append_that_omits_a_compaction_item(
+def test_run_resumes_after_an_interrupted_append_of_a_compaction_item(
     session: Any, monkeypatch: pytest.MonkeyPatch, is_applied: bool
 ) -> None:
     commit = _group.commit
@@ -441,7 +381,8 @@ def test_run_resumes_after_an_interrupted_append_that_omits_a_compaction_item(
         await Runner.run(agent, state, session=session)
         return await session.get_items()
 
-    names = [item.get("call_id") or item.get("role") for item in asyncio.run(run_agent())]
+    items = [item for item in asyncio.run(run_agent()) if item.get("type") != "compaction"]
+    names = [item.get("call_id") or item.get("role") for item in items]
     assert names == ["user", "first", "first", "second", "second", "assistant"]
 
 

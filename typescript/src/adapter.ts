@@ -19,6 +19,9 @@ export const MAX_COUNT = 10_000;
 /** The metadata that identifies the stored format. The Python adapters have other formats. */
 export const FORMAT = { format: "js-1" };
 
+/** Its deletion changes the version of a group. Unlike an empty commit, it creates no group. */
+export const EMPTY_RANGE = { start: "\0", end: "\0" };
+
 const MAX_ATTEMPT_COUNT = 100;
 const MAX_DELAY_FACTOR = 32;
 const MAX_DELAY_MS = 1000;
@@ -157,10 +160,11 @@ export async function readInventory(
   return { version, objects };
 }
 
-/** Covers exactly the own `objects`, which are all objects of a group. */
-function selectOwnRanges(
+/** Covers exactly the own `objects`, which are all objects from the first of them to `end`. */
+export function selectOwnRanges(
   objects: StoredObject[],
   isOwn: (object: StoredObject) => boolean,
+  end = "",
 ): NameRange[] {
   const ranges: NameRange[] = [];
   let start: string | undefined;
@@ -171,7 +175,7 @@ function selectOwnRanges(
       start = undefined;
     }
   }
-  return start === undefined ? ranges : [...ranges, { start }];
+  return start === undefined ? ranges : [...ranges, { start, end }];
 }
 
 export async function hasOverrides(group: Group): Promise<boolean> {
@@ -197,6 +201,6 @@ export async function deleteOwnObjects(
   if (!keepsGroup && objects.every(isOwn))
     return (await group.commit({ deleteGroup: true, ifVersion })).version;
   const ranges = selectOwnRanges(objects, isOwn);
-  const deleteRanges = ranges.length > 0 ? ranges : [{ start: "\0", end: "\0" }];
+  const deleteRanges = ranges.length > 0 ? ranges : [EMPTY_RANGE];
   return (await group.commit({ deleteRanges, ifVersion })).version;
 }

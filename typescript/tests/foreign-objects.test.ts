@@ -100,10 +100,14 @@ test("the session keeps foreign objects", async () => {
   await session.replaceItems(items, { ifVersion: (await session.getSnapshot()).version });
   expect(await session.getItems()).toEqual(items);
   await session.clearSession();
+  expect(await session.restoreItems(1)).toBe(3);
+  await session.clearSession();
+  expect(await session.purgeItems()).toBe(6);
   expect(await describeObjects(group)).toEqual(expected);
 
   const { version } = await group.commit({ puts: { "i/001.png": "image" } });
   await expect(session.replaceItems([], { ifVersion: version })).rejects.toThrow("another program");
   await session.clearSession();
+  await session.purgeItems();
   expect(await group.get("i/001.png")).toBeDefined();
 });

@@ -8,7 +8,13 @@ import { TiermemCompactionSession, TiermemSession } from "../src/openai-agents/i
 import { createRandom, generateTurn, listMessages, runTurn, SEED_COUNT } from "./agent-turns.js";
 import { createNamespace, createRange, createWrapper, InstrumentedClient } from "./support.js";
 
-const KINDS = ["direct", "delegating", "queued"];
+const WRAPPER_OPTIONS = {
+  delegating: { isQueued: false },
+  queued: {},
+  complete: { otherMethods: ["replaceHistoryWithCompaction"] },
+  "context-aware": { acceptsRunContext: true },
+};
+const KINDS = ["direct", ...Object.keys(WRAPPER_OPTIONS)];
 let client: InstrumentedClient;
 let namespace: string;
 
@@ -19,20 +25,20 @@ beforeEach(() => {
 
 const createSession = () => new TiermemSession("chat", client, { namespace });
 const createTarget = (kind: string, session = createSession()) =>
-  kind === "direct" ? session : createWrapper(session, { isQueued: kind === "queued" });
+  kind === "direct" ? session : createWrapper(session, WRAPPER_OPTIONS[kind]);
 const addNote = (content = "note") => createSession().addItems([{ role: "user", content }]);
 
 const readMessages = async (session = createSession()) => listMessages(await session.getItems());
 
-describe.each(KINDS)("through a %s session", (kind) => {
-  function createSessionSource(choose) {
-    const longLived = choose(undefined, createTarget(kind));
-    return () => longLived ?? createTarget(kind);
-  }
+function createSessionSource(kind: string, choose) {
+  const longLived = choose(undefined, createTarget(kind));
+  return () => longLived ?? createTarget(kind);
+}
 
+describe.each(KINDS)("through a %s session", (kind) => {
   test.each(createRange(SEED_COUNT))("one writer equals MemorySession (seed %d)", async (seed) => {
     const choose = createRandom(seed);
-    const [getSession, reference] = [createSessionSource(choose), new MemorySession()];
+    const [getSession, reference] = [createSessionSource(kind, choose), new MemorySession()];
     const trimItems = (items) =>
       items.slice(
         Math.max(
@@ -51,29 +57,28 @@ describe.each(KINDS)("through a %s session", (kind) => {
     }
   });
 
-  test.each(createRange(SEED_COUNT))("a second writer loses nothing (seed %d)", async (seed) => {
-    const choose = createRandom(seed);
-    const getSession = createSessionSource(choose);
-    let [expected, deleted] = [[] as string[], [] as string[]];
-    async function changeSession() {
-      const change = choose("none", "none", "none", "none", "add", "add", "clear");
-      if (change === "add") {
-        expected.push(`note ${expected.length + deleted.length}`);
-        await addNote(expected.at(-1));
-      } else if (change === "clear") {
-        await createSession().clearSession();
-        [expected, deleted] = [[], [...deleted, ...expected]];
-      }
+  test("a tool can read and clear the history", async () => {
+    await addNote();
+    async function duringTool() {
+      const session = createSession();
+      await session.getItems();
+      await session.clearSession();
     }
-    for (const index of createRange(5)) {
-      const turn = generateTurn(choose, `question ${index}`);
-      const changes = { duringModelCall: changeSession, duringApproval: changeSession };
-      await runTurn(getSession, { ...turn, ...changes }).catch((error) => {
-        if (!(error instanceof ConflictError)) throw error;
-      });
-      const notes = (await readMessages()).filter((message) => message.startsWith("note"));
-      expect(new Set(notes), JSON.stringify(turn)).toEqual(new Set(expected));
-    }
+    const turn = { question: "question", decisions: [["none"]], compactionIndex: -1, duringTool };
+    await runTurn(() => createTarget(kind), turn);
+    expect(await readMessages()).toEqual(["question"]);
+  });
+
+  test("a failed append of the compaction item keeps the history", async () => {
+    await addNote();
+    client.beforeCommit = async ({ puts }) => {
+      if (![...puts.values()].some(({ data }) => String(data).includes("compaction"))) return;
+      client.beforeCommit = undefined;
+      throw new OutcomeUnknownError("injected fault");
+    };
+    const outcome = runTurn(() => createTarget(kind), { question: "question" });
+    await expect(outcome).rejects.toThrow(OutcomeUnknownError);
+    expect(await readMessages()).toEqual(["note"]);
   });
 
   test("a run compacts after a rejected call", async () => {
@@ -102,6 +107,33 @@ describe.each(KINDS)("through a %s session", (kind) => {
     await runTurn(() => session, { question: "question" });
     expect(await readMessages()).toEqual(["question"]);
   });
+});
+
+describe.each(["direct", "complete"])("beside another writer, through a %s session", (kind) => {
+  test.each(createRange(SEED_COUNT))("a second writer loses nothing (seed %d)", async (seed) => {
+    const choose = createRandom(seed);
+    const getSession = createSessionSource(kind, choose);
+    let [expected, deleted] = [[] as string[], [] as string[]];
+    async function changeSession() {
+      const change = choose("none", "none", "none", "none", "add", "add", "clear");
+      if (change === "add") {
+        expected.push(`note ${expected.length + deleted.length}`);
+        await addNote(expected.at(-1));
+      } else if (change === "clear") {
+        await createSession().clearSession();
+        [expected, deleted] = [[], [...deleted, ...expected]];
+      }
+    }
+    for (const index of createRange(5)) {
+      const turn = generateTurn(choose, `question ${index}`);
+      const changes = { duringModelCall: changeSession, duringApproval: changeSession };
+      await runTurn(getSession, { ...turn, ...changes }).catch((error) => {
+        if (!(error instanceof ConflictError)) throw error;
+      });
+      const notes = (await readMessages()).filter((message) => message.startsWith("note"));
+      expect(new Set(notes), JSON.stringify(turn)).toEqual(new Set(expected));
+    }
+  });
 
   test.each([
     ["a rejected call", { decisions: [["reject"]] }],
@@ -110,7 +142,7 @@ describe.each(KINDS)("through a %s session", (kind) => {
   ])("a compaction after %s keeps the item of another writer", async (_, options) => {
     const turn = { question: "question", duringApproval: addNote, ...options };
     const outcome = runTurn(() => createTarget(kind), turn);
-    await (kind === "queued" ? expect(outcome).rejects.toThrow(ConflictError) : outcome);
+    await outcome;
     expect(await readMessages()).toEqual(["question", "note"]);
   });
 
@@ -136,64 +168,7 @@ describe.each(KINDS)("through a %s session", (kind) => {
     await expect(runTurn(() => session, turn)).rejects.toThrow(ConflictError);
     expect(await readMessages()).toEqual(["question"]);
   });
-
-  test("a tool can read and clear the history", async () => {
-    await addNote();
-    async function duringTool() {
-      const session = createSession();
-      await session.getItems();
-      await session.clearSession();
-    }
-    const turn = { question: "question", decisions: [["none"]], compactionIndex: -1, duringTool };
-    await runTurn(() => createTarget(kind), turn);
-    expect(await readMessages()).toEqual(["question"]);
-  });
-
-  test("a failed append of the compaction item keeps the history", async () => {
-    await addNote();
-    client.beforeCommit = async ({ puts }) => {
-      if (!puts) return;
-      client.beforeCommit = undefined;
-      throw new OutcomeUnknownError("injected fault");
-    };
-    const outcome = runTurn(() => createTarget(kind), { question: "question" });
-    await expect(outcome).rejects.toThrow(OutcomeUnknownError);
-    expect(await readMessages()).toEqual(["note"]);
-  });
 });
-
-describe.each(["delegating", "queued"])(
-  "between the clear and the append of a %s class",
-  (kind) => {
-    function createInterruptedTarget(session: TiermemSession, change) {
-      const wrapper = createTarget(kind, session);
-      return { ...wrapper, addItems: (items) => change().then(() => wrapper.addItems(items)) };
-    }
-
-    test("a read of another writer's item loses no earlier one", async () => {
-      const session = createSession();
-      const change = () => addNote("later").then(() => session.getItems());
-      const turn = { question: "question", duringModelCall: addNote };
-      const outcome = runTurn(() => createInterruptedTarget(session, change), turn);
-      await (kind === "queued" ? expect(outcome).rejects.toThrow(ConflictError) : outcome);
-      expect(await readMessages()).toEqual(
-        kind === "queued" ? ["note"] : ["question", "note", "later"],
-      );
-    });
-
-    test.runIf(kind === "delegating")("the end of the process loses no item", async () => {
-      await addNote();
-      await new Promise((resolve, reject) => {
-        const target = createInterruptedTarget(
-          createSession(),
-          () => new Promise(() => resolve(null)),
-        );
-        runTurn(() => target, { question: "question" }).catch(reject);
-      });
-      expect(await readMessages()).toEqual(["note"]);
-    });
-  },
-);
 
 describe.each([true, false])("with tracingDisabled %s, a compaction after", (tracingDisabled) => {
   describe.each(["a nested run", "a blocked output", "a blocked output and a new object"])(
@@ -324,15 +299,13 @@ describe.each([true, false])("with tracingDisabled %s, a nested compaction", (tr
   });
 });
 
-// Without a context, nothing relates the nested run to its caller.
-test.fails("JS-67: a run compacts after its nested run through a delegating class", async () => {
+test("a run compacts after its nested run through a delegating class", async () => {
   const session = createTarget("delegating");
   const duringTool = (context) => runTurn(() => session, { question: "nested", context });
   await runTurn(() => session, { question: "question", decisions: [["none"]], duringTool });
 });
 
-// No call relates the read of a model input to one of two runs that share a context and an object.
-test.fails("JS-62: an overlapping run with the same context hides no item", async () => {
+test("an overlapping run with the same context hides no item", async () => {
   const [session, context] = [createSession(), new RunContext({})];
   const changes = [
     async () => {
@@ -360,22 +333,22 @@ test("an automatic compaction keeps the call that a run resumes", async () => {
   expect(await readMessages()).toEqual(["question"]);
 });
 
-test("a read before a rejection hides no item from the run of a delegating class", async () => {
-  const session = createTarget("delegating");
-  const duringApproval = () => addNote().then(() => session.getItems());
-  await runTurn(() => session, { question: "question", decisions: [["reject"]], duringApproval });
-  expect(await readMessages()).toEqual(["question", "note"]);
+// No argument relates a write to one of two runs that share a context and an object.
+test.fails("JS-62: a run that ends before a later run with the same context hides no item", async () => {
+  const [session, context] = [createSession(), new RunContext({})];
+  async function duringModelCall() {
+    await addNote();
+    await new Promise((resolve) => {
+      const waitForever = () => new Promise(() => resolve(null));
+      runTurn(() => session, { question: "other", context, duringModelCall: waitForever });
+    });
+  }
+  await runTurn(() => session, { question: "question", context, duringModelCall });
+  expect(await readMessages()).toContain("note");
 });
 
-// The calls equal those of a new run that follows an abandoned tool call.
-test.fails("ADAPTER-92: a read before a rejection loses no item through a new queued class", async () => {
-  let session = createTarget("queued");
-  async function duringApproval() {
-    await addNote();
-    session = createTarget("queued");
-    await session.getItems();
-  }
-  const turn = { question: "question", decisions: [["reject"]], duringApproval };
-  await runTurn(() => session, turn).catch(() => {});
-  expect(await readMessages()).toContain("note");
+test("a clear with the context of the run is refused after another writer's append", async () => {
+  const turn = { question: "question", duringModelCall: addNote };
+  await expect(runTurn(() => createTarget("context-aware"), turn)).rejects.toThrow(ConflictError);
+  expect(await readMessages()).toEqual(["note"]);
 });

@@ -71,6 +71,7 @@ test("items are added, read, popped and cleared", async () => {
   expect(await session.getItems()).toEqual(createItems("a", "cut \ud83d", "c"));
   await session.clearSession();
   expect(await session.popItem()).toBeUndefined();
+  expect(await session.purgeItems()).toBe(4);
   expect(await session.getSnapshot()).toEqual({ items: [], version: 0 });
 });
 
@@ -146,12 +147,6 @@ test("a replacement is refused after a concurrent change", async () => {
   expect(snapshot.items).toEqual(createItems("a", "b"));
   await session.replaceItems([SUMMARY], { ifVersion: snapshot.version });
   expect(await session.getItems()).toEqual([SUMMARY]);
-});
-
-test("the SDK's compaction session, which is not atomic, cannot wrap the session", () => {
-  expect(
-    () => new OpenAIResponsesCompactionSession({ underlyingSession: session, client: {} }),
-  ).toThrow("use TiermemCompactionSession");
 });
 
 test("an automatic compaction keeps the items that are appended meanwhile", async () => {
@@ -251,31 +246,6 @@ test.each([
   expect(await session.getItems()).toEqual(expected);
 });
 
-test.each([false, true])(
-  "the SDK's compaction removes no item through a delegating class (concurrent item: %s)",
-  async (isConcurrent) => {
-    const expected = createItems("a", ...(isConcurrent ? ["b"] : []));
-    const underlyingSession = {
-      getItems: () => session.getItems(),
-      addItems: (items) => session.addItems(items),
-      popItem: () => session.popItem(),
-      async clearSession() {
-        await session.addItems(expected.slice(1));
-        await session.clearSession();
-      },
-    };
-    const compactor = new OpenAIResponsesCompactionSession({
-      underlyingSession,
-      client: { responses: { compact: async () => ({ output: [SUMMARY] }) } },
-    });
-    await session.addItems(createItems("a"));
-    await expect(compactor.runCompaction({ force: true })).rejects.toThrow(
-      "use TiermemCompactionSession",
-    );
-    expect(await session.getItems()).toEqual(expected);
-  },
-);
-
 describe.each(["plain", "compacting"])("a model's compaction item in a %s session", (kind) => {
   async function runCompactedTurn(changeSession) {
     await session.addItems(createItems("secret"));
@@ -325,7 +295,7 @@ describe.each([
   ["serialized", true],
 ])("the compaction item of a run that resumes a %s state (stream: %s)", (kind, stream) => {
   /** The model calls two tools, which are approved one by one, and then compacts. */
-  async function runApprovedTurn({ duringFirstCall, duringApproval, isWrapped, isRetried }) {
+  async function runApprovedTurn({ duringFirstCall, duringApproval, isWrapped }) {
     async function getResponse({ input }) {
       if (input.at(-1).type === "function_call_result") {
         const { output, usage } = await model.getResponse({ input });
@@ -378,11 +348,7 @@ describe.each([
     await duringApproval?.();
     for (const _ of createRange(2)) {
       state.approve(state.getInterruptions()[0]);
-      const approvedState = String(state);
-      state = await runTurn(state).catch(async (error) => {
-        if (!isRetried) throw error;
-        return await runTurn(await RunState.fromString(agent, approvedState));
-      });
+      state = await runTurn(state);
     }
   }
   const readModelInput = async () => {
@@ -398,41 +364,6 @@ describe.each([
   test("is stored through a wrapper without another writer", async () => {
     await runApprovedTurn({ isWrapped: true });
     expect(listTexts(await session.getItems())).toEqual(["compaction", "message"]);
-  });
-
-  test.each([
-    ["addItems", "duringFirstCall"],
-    ["addItems", "duringApproval"],
-    ["clearSession", "duringFirstCall"],
-    ["clearSession", "duringApproval"],
-  ])("is refused through a wrapper after %s %s", async (method, time) => {
-    const change = () => session[method](createItems("concurrent"));
-    await expect
-      .soft(runApprovedTurn({ isWrapped: true, [time]: change }))
-      .rejects.toThrow(ConflictError);
-    const texts = listTexts(await session.getItems());
-    expect(texts).not.toContain("compaction");
-    expect(texts.includes("concurrent")).toBe(method === "addItems");
-  });
-
-  const createOtherSession = () => new TiermemSession("chat", client, { namespace });
-  const addItem = () => createOtherSession().addItems(createItems("concurrent"));
-  async function addItemByReplacement() {
-    const { items, version: ifVersion } = await createOtherSession().getSnapshot();
-    await createOtherSession().replaceItems([...items, ...createItems("concurrent")], {
-      ifVersion,
-    });
-  }
-
-  test.each([
-    ["a retry", { duringApproval: addItem, isRetried: true }],
-    ["replaceItems", { duringApproval: addItemByReplacement }],
-    ["a read", { duringFirstCall: () => addItem().then(() => session.getItems()) }],
-  ])("keeps a concurrent item through a wrapper after %s", async (_, options) => {
-    await expect
-      .soft(runApprovedTurn({ isWrapped: true, ...options }))
-      .rejects.toThrow(ConflictError);
-    expect(listTexts(await session.getItems())).toContain("concurrent");
   });
 
   test.each(["duringFirstCall", "duringApproval"])(
@@ -529,233 +460,6 @@ test("a compaction item passes through an override of addItems", async () => {
     { ...SUMMARY, isMarked: true },
     { isMarked: true },
   ]);
-});
-
-describe.each([
-  [
-    "a model's compaction item",
-    (target, change) =>
-      runEditedTurn(target, (output) => change().then(() => [SUMMARY, ...output])),
-  ],
-  [
-    "the SDK's compaction session",
-    (target, change) =>
-      new OpenAIResponsesCompactionSession({
-        underlyingSession: target,
-        client: { responses: { compact: () => change().then(() => ({ output: [SUMMARY] })) } },
-      }).runCompaction({ force: true }),
-  ],
-])("%s in a wrapper with a queue and only the methods of Session", (source, compact) => {
-  const OLD_SUMMARY = { ...SUMMARY, encrypted_content: "old summary" };
-  const readTexts = async () => listTexts(await otherSession.getItems());
-  let otherSession: TiermemSession;
-
-  beforeEach(async () => {
-    otherSession = new TiermemSession("chat", client, { namespace });
-    await otherSession.addItems([OLD_SUMMARY, ...createItems("a")]);
-  });
-
-  /** Runs `change` once, before the wrapper forwards a call of `method`. */
-  function createInterruptedWrapper(method: string, change) {
-    const wrapper = createWrapper(session);
-    const forward = wrapper[method];
-    wrapper[method] = async (...parameters) => {
-      wrapper[method] = forward;
-      await change();
-      return await forward(...parameters);
-    };
-    return wrapper;
-  }
-
-  test("is stored without another writer", async () => {
-    await compact(createWrapper(session), async () => {});
-    expect((await otherSession.getItems())[0]).toEqual(SUMMARY);
-  });
-
-  test.each([
-    ["addItems", ["compaction", "a", "concurrent"]],
-    ["popItem", ["compaction"]],
-    ["clearSession", []],
-  ])("is refused after a concurrent %s, and can be repeated", async (method, expected) => {
-    const change = () => otherSession[method](createItems("concurrent"));
-    await expect.soft(compact(createWrapper(session), change)).rejects.toThrow(ConflictError);
-    expect(await readTexts()).toEqual(expected);
-    await compact(createWrapper(session), async () => {});
-    expect((await otherSession.getItems())[0]).toEqual(SUMMARY);
-  });
-
-  test("keeps an item that is appended through the same object", async () => {
-    const change = () => session.addItems(createItems("concurrent"));
-    const outcome = compact(createWrapper(session), change);
-    // Outside a run, the clear equals a reset by the only writer, so it is not refused.
-    if (source === "the SDK's compaction session") {
-      await outcome;
-      expect(await otherSession.getItems()).toEqual([SUMMARY, ...createItems("concurrent")]);
-    } else {
-      await expect.soft(outcome).rejects.toThrow(ConflictError);
-      expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
-    }
-  });
-
-  test("keeps an item that is appended after the last read", async () => {
-    const change = () => otherSession.addItems(createItems("concurrent"));
-    const wrapper = createInterruptedWrapper("clearSession", change);
-    await expect.soft(compact(wrapper, async () => {})).rejects.toThrow();
-    expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
-  });
-
-  test("hides no item that is appended after the clear", async () => {
-    const change = () => otherSession.addItems(createItems("concurrent"));
-    await compact(createInterruptedWrapper("addItems", change), async () => {});
-    expect((await readTexts()).at(-1)).toBe("concurrent");
-  });
-
-  test("keeps a concurrent item if the application reads after the clear", async () => {
-    const change = () => otherSession.addItems(createItems("concurrent"));
-    const wrapper = createInterruptedWrapper("addItems", () => session.getItems());
-    await expect.soft(compact(wrapper, change)).rejects.toThrow(ConflictError);
-    expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
-  });
-
-  test("keeps a concurrent item if a read after the clear returns items", async () => {
-    async function appendAndRead() {
-      await otherSession.addItems(createItems("later"));
-      await session.getItems();
-    }
-    // The clear is refused, so the SDK does not append, and the read has to follow the clear itself.
-    const wrapper = createWrapper(session);
-    const { clearSession } = wrapper;
-    wrapper.clearSession = () => {
-      wrapper.clearSession = clearSession;
-      return clearSession().finally(appendAndRead);
-    };
-    const outcome = compact(wrapper, () => otherSession.addItems(createItems("concurrent")));
-    await expect.soft(outcome).rejects.toThrow();
-    expect(await readTexts()).toEqual(["compaction", "a", "concurrent", "later"]);
-  });
-
-  // The clear is the same call as a user's reset, so it has to be durable.
-  test.fails("ADAPTER-92: keeps the history if the process ends after the clear", async () => {
-    await new Promise((resolve) => {
-      const wrapper = createInterruptedWrapper("addItems", () => new Promise(() => resolve(null)));
-      compact(wrapper, async () => {}).then(resolve, resolve);
-    });
-    expect(await readTexts()).not.toEqual([]);
-  });
-});
-
-test.each(["runCompaction", "clearSession"])(
-  "the cache that the SDK has from %s hides no concurrent item behind a queue",
-  async (method) => {
-    const compactor = new OpenAIResponsesCompactionSession({
-      underlyingSession: createWrapper(session),
-      client: {
-        responses: {
-          compact: async ({ input }) => ({
-            output: [{ ...SUMMARY, encrypted_content: `${input.length} items` }],
-          }),
-        },
-      },
-    });
-    await session.addItems(createItems("a"));
-    await compactor[method]({ force: true });
-    await compactor.addItems(createItems("b", "c"));
-    await new TiermemSession("chat", client, { namespace }).addItems(createItems("concurrent"));
-    await expect.soft(compactor.runCompaction({ force: true })).rejects.toThrow(ConflictError);
-    expect(listTexts(await session.getItems())).toContain("concurrent");
-    for (const _ of createRange(2)) await compactor.runCompaction({ force: true });
-    expect(listTexts(await session.getItems())).toEqual(["compaction"]);
-  },
-);
-
-describe.each([
-  ["a message", createItems("a"), false],
-  ["a compaction item", [SUMMARY], false],
-  ["a message after a read", createItems("a"), true],
-  ["a compaction item after a read", [SUMMARY], true],
-])("a reset after a concurrent append, which %s follows,", (_, items, hasRead) => {
-  const createOtherSession = () => new TiermemSession("chat", client, { namespace });
-
-  beforeEach(async () => {
-    await session.getItems();
-    await createOtherSession().addItems(createItems("concurrent"));
-  });
-
-  async function expectReset() {
-    await session.clearSession();
-    expect(await (hasRead ? session : createOtherSession()).getItems()).toEqual([]);
-    await session.addItems(items);
-    expect(await session.getItems()).toEqual(items);
-  }
-
-  test("stays in effect", expectReset);
-
-  test("stays in effect if the runner uses the object directly", async () => {
-    await runAgent(session);
-    await session.getItems();
-    await expectReset();
-  });
-
-  test("stays in effect in a second round, after one refusal", async () => {
-    await expectReset();
-    await createOtherSession().addItems([SUMMARY]);
-    await expect(session.clearSession()).rejects.toThrow("repeat clearSession");
-    expect(await createOtherSession().getItems()).toEqual([...items, SUMMARY]);
-    await expectReset();
-  });
-
-  test("is refused once after a second read, like a compaction behind a queue", async () => {
-    await session.getItems();
-    await expect(session.clearSession()).rejects.toThrow("repeat clearSession");
-    expect(await createOtherSession().getItems()).toEqual(createItems("concurrent"));
-    await expectReset();
-  });
-});
-
-describe("two resets, each after a concurrent append,", () => {
-  async function expectResets() {
-    await session.addItems([SUMMARY]);
-    for (const items of [createItems("a"), [SUMMARY]]) {
-      await session.getItems();
-      await new TiermemSession("chat", client, { namespace }).addItems([SUMMARY]);
-      await session.clearSession();
-      await session.addItems(items);
-      expect(await session.getItems()).toEqual(items);
-    }
-  }
-
-  test("stay in effect if the runner uses the object directly", async () => {
-    await runAgent(session);
-    await expectResets();
-  });
-
-  // The second reset makes the calls of "keeps an item that is appended after the last read".
-  test.fails("ADAPTER-92: stay in effect without a refusal on any other object", expectResets);
-});
-
-test.each([
-  ["getItems", () => session.getItems()],
-  ["getItems of a run", () => session.getItems(undefined, new RunContext({}))],
-  ["getSnapshot", () => session.getSnapshot()],
-  ["replaceItems", (ifVersion) => session.replaceItems(createItems("new"), { ifVersion })],
-  [
-    "applyHistoryTransaction",
-    () =>
-      session.applyHistoryTransaction({
-        operationId: "id",
-        transaction: { type: "append_items", items: createItems("newer") },
-      }),
-  ],
-])("a compaction item does not undo a reset that precedes %s", async (_, callSession) => {
-  const otherSession = new TiermemSession("chat", client, { namespace });
-  await session.getItems();
-  await session.addItems(createItems("secret"));
-  await session.clearSession();
-  await otherSession.addItems(createItems("new"));
-  await callSession((await otherSession.getSnapshot()).version);
-  const expected = [...(await otherSession.getItems()), SUMMARY];
-  await session.addItems([SUMMARY]);
-  expect(await otherSession.getItems()).toEqual(expected);
 });
 
 test("a streamed run stores a compaction item through a wrapper", async () => {

@@ -54,10 +54,13 @@ export class InstrumentedClient extends Client {
   }
 }
 
-/** Returns a session whose methods forward all arguments. A queue hides the caller's call stack. */
-export function createWrapper(session, { isQueued = true, otherMethods = [] as string[] } = {}) {
+/** Returns a session whose methods forward all arguments. */
+export function createWrapper(
+  session,
+  { isQueued = true, otherMethods = [] as string[], acceptsRunContext = false } = {},
+) {
   let queue = Promise.resolve();
-  const wrapper = { acceptsRunContext: otherMethods.length > 0 };
+  const wrapper = { acceptsRunContext: acceptsRunContext || otherMethods.length > 0 };
   const methods = ["getSessionId", "getItems", "addItems", "popItem", "clearSession"];
   for (const method of [...methods, ...otherMethods]) {
     wrapper[method] = (...parameters) => {

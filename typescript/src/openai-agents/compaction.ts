@@ -5,19 +5,13 @@ import {
   type OpenAIResponsesCompactionResult,
   type Session,
 } from "@openai/agents-core";
-import { checkFormat, readRange } from "../adapter.js";
 import { createTypeError } from "../arguments.js";
 import type { Client } from "../client.js";
 import { ConflictError } from "../errors.js";
-import {
-  decodeItem,
-  encodeItems,
-  ITEM_RANGE,
-  type ItemVersion,
-  planReplacement,
-} from "./history.js";
+import { decodeItem, encodeItems, type ItemVersion, readTail } from "./history.js";
 import { findUnpairedIds } from "./pending-calls.js";
 import { getRunContext } from "./run-context.js";
+import { createView, listUnseenItems } from "./run-views.js";
 import { TiermemSession, type TiermemSessionOptions } from "./session.js";
 
 type Compactor = OpenAIResponsesCompactionOwnershipAwareSession;
@@ -27,7 +21,7 @@ export interface TiermemCompactionSessionOptions extends TiermemSessionOptions {
   createCompactor(underlyingSession: Session): Compactor;
 }
 
-/** A session that compacts a copy of its history, and stores the result with one commit. */
+/** A session that compacts a copy of its history, and stores the result atomically. */
 export class TiermemCompactionSession extends TiermemSession implements Compactor {
   readonly #createCompactor: TiermemCompactionSessionOptions["createCompactor"];
   /** By ownership, the newest item of each read and commit of its run. */
@@ -98,27 +92,19 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
     const result = await compactor.runCompaction(args, runContext, copyOwnership, modelExchange);
     if (!result) return null;
     const summary = encodeItems("the compacted items", await copy.getItems());
-    const last = objects.at(-1);
     const isStored = await this.runMutation(async () => {
-      // Items are removed only from the end, so all compacted items remain if the last one does.
-      const tail = await readRange(this.group, {
-        ...ITEM_RANGE,
-        ...(last && { start: last.name }),
-      });
-      tail.objects.forEach(checkFormat);
-      const first = last && tail.objects.shift();
-      if (first?.version !== last?.version) return false;
-      const replaced = [...objects.slice(startIndex), ...tail.objects];
-      const commit = planReplacement({ ...tail, objects: replaced }, replaced.length, [
-        ...summary,
-        ...tail.objects,
-      ]);
-      const stored = (await this.commitItems(commit)).items;
-      const storedSummary = stored.slice(0, summary.length);
-      if (ownership) {
-        this.#seenItems.set(ownership, stored.slice(-1));
-        this.views.recordCommit(runContext, storedSummary, commit.deleteRanges[0]?.start);
-      }
+      const tail = await readTail(this.group);
+      const unseen = listUnseenItems(tail, { ...createView(objects), start: 0 });
+      // Only appended items can follow the summary, and not restored ones.
+      if (!unseen || unseen[0] !== tail.objects[objects.length]) return false;
+      const count = tail.objects.length - startIndex;
+      const replacement = { count, items: [...summary, ...unseen] };
+      const { items: stored, startName } = await this.commitItems(tail, replacement);
+      if (ownership) this.#seenItems.set(ownership, stored.slice(-1));
+      // A run that continues knows the summary if it has seen all of its items.
+      const view = runContext && ownership && this.views.beginWrite(runContext, 0);
+      if (view && listUnseenItems({ ...tail, objects }, view)?.length === 0)
+        this.views.recordCommit(runContext, stored.slice(0, summary.length), startName);
       return true;
     });
     if (isStored || ownership !== undefined) return result;

@@ -5,18 +5,13 @@
 
 import { type AgentInputItem, protocol, type RunContext } from "@openai/agents-core";
 import { decodeItem, type EncodedItem, parseIndex, type Tail } from "./history.js";
-import { coversItems, createView, type View } from "./run-views.js";
+import { createView, type View } from "./run-views.js";
 
 type IndexRange = [start: number, end: number];
 /** `batch` is what the run has stored at the group version `version`. `index` is that of the call. */
 type StoredView = { version: number; batch: IndexRange; index: number; unseen: IndexRange[] };
 
-/** The items that a wrapper has cleared in its `addItems`, and whether the calling run had seen all. */
-export type Rewrite = { deleted: Tail; isCovered: boolean };
-
 const RESULT_TYPE = /_(result|output)$/;
-/** A view with this index is never restored. Unlike a missing view, no other call's view replaces it. */
-const INVALID_INDEX = -1;
 
 /** Returns the ID that relates a call or a request for an approval to its result. */
 function getCall(item: AgentInputItem): { id: string; isResult: boolean } | undefined {
@@ -48,7 +43,6 @@ export function attachView(
   items: EncodedItem[],
   pendingIds: Set<string>,
   { version, start, unseenItems }: { version: number; start: number; unseenItems: Tail["objects"] },
-  uncertainIds?: Set<string>,
 ): EncodedItem[] {
   const unseen: IndexRange[] = [];
   for (const index of unseenItems.map(({ name }) => parseIndex(name))) {
@@ -59,8 +53,7 @@ export function attachView(
   const batch: IndexRange = [start, start + items.length];
   return items.map((item, offset) => {
     if (!isCallOf(item, pendingIds)) return item;
-    const index = uncertainIds && isCallOf(item, uncertainIds) ? INVALID_INDEX : start + offset;
-    const view: StoredView = { version, batch, index, unseen };
+    const view: StoredView = { version, batch, index: start + offset, unseen };
     return { data: item.data, metadata: { ...item.metadata, view: JSON.stringify(view) } };
   });
 }
@@ -71,50 +64,24 @@ export function restoreView({ objects }: Tail, resumedIds: Set<string>): View | 
   if (!call?.metadata.view) return undefined;
   const { version, batch, index, unseen }: StoredView = JSON.parse(call.metadata.view);
   const [start, end] = batch;
+  const selectItems = (from: number, to: number) =>
+    objects.filter(({ name }) => from <= parseIndex(name) && parseIndex(name) < to);
+  const batchItems = selectItems(start, end);
   const isUnchanged =
-    objects[index] === call &&
-    objects[end - 1]?.version === call.version &&
-    (objects[start - 1]?.version ?? 0) <= version;
+    parseIndex(call.name) === index &&
+    batchItems.filter((object) => object.version === call.version).length === end - start &&
+    (selectItems(0, start).at(-1)?.version ?? 0) <= version;
   if (!isUnchanged) return undefined;
-  const seen = objects
-    .slice(0, end)
-    .filter((_, position) => !unseen.some(([from, to]) => from <= position && position < to));
+  const seen = selectItems(0, end).filter(
+    ({ name }) => !unseen.some(([from, to]) => from <= parseIndex(name) && parseIndex(name) < to),
+  );
   // An earlier resumption may have stored the results of other calls of the batch.
-  const { pendingIds } = findUnpairedIds(objects.slice(start, end).map(decodeItem));
-  const results = objects.slice(end).filter((object) => {
+  const { pendingIds } = findUnpairedIds(batchItems.map(decodeItem));
+  const results = selectItems(end, Infinity).filter((object) => {
     const result = getCall(decodeItem(object));
     return result?.isResult && pendingIds.delete(result.id);
   });
   return { start: 0, items: [...seen, ...results].map(({ name, version }) => ({ name, version })) };
-}
-
-/** Returns the number of items after the call `id` that are not results, or -1 without that call. */
-function countSuccessors(items: EncodedItem[], id: string): number {
-  const ids = new Set([id]);
-  const index = items.findLastIndex((item) => isCallOf(item, ids));
-  if (index < 0) return -1;
-  return items.slice(index + 1).filter((item) => !getCall(decodeItem(item))?.isResult).length;
-}
-
-/** Returns the pending calls of `items` whose run may not have seen all of `items`. */
-export function findUncertainIds({ deleted, isCovered }: Rewrite, items: EncodedItem[]) {
-  function isUncertain(id: string): boolean {
-    const successorCount = countSuccessors(deleted.objects, id);
-    if (successorCount < 0) return !isCovered;
-    const view = restoreView(deleted, new Set([id]));
-    return !coversItems(view, deleted) || countSuccessors(items, id) > successorCount;
-  }
-  return new Set([...findUnpairedIds(items.map(decodeItem)).pendingIds].filter(isUncertain));
-}
-
-/** Returns whether `view` has an item that the run of any pending call in `tail` may not have seen. */
-export function exceedsPendingViews(view: View, tail: Tail): boolean {
-  const items = tail.objects.map(decodeItem);
-  const start = items.findLastIndex(({ type }) => type === "compaction");
-  return [...findUnpairedIds(items.slice(Math.max(start, 0))).pendingIds].some((id) => {
-    const names = new Set(restoreView(tail, new Set([id]))?.items.map(({ name }) => name));
-    return view.items.some(({ name }) => !names.has(name));
-  });
 }
 
 /**
@@ -123,7 +90,7 @@ export function exceedsPendingViews(view: View, tail: Tail): boolean {
  */
 export function restorePendingView(
   tail: Tail,
-  isCandidate = (_callId: string) => true,
+  isCandidate: (callId: string) => boolean,
 ): View | undefined {
   const items = tail.objects.map(decodeItem);
   const start = Math.max(

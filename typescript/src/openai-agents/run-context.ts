@@ -13,7 +13,9 @@ const CONTEXT_INDEXES = {
 };
 type MethodName = keyof typeof CONTEXT_INDEXES;
 
-const calls = new AsyncLocalStorage<{ session: object; name: string; runContext?: object }>();
+type Call = { session: object; name: string; runContext?: object };
+
+const calls = new AsyncLocalStorage<Call>();
 
 type Method = (...parameters: (object | undefined)[]) => unknown;
 
@@ -31,8 +33,12 @@ function wrapMethods(session: object, isSubclass: boolean): void {
     const value = new Proxy(method, {
       apply(_, receiver, parameters) {
         // A decorator may have called this wrapper without the context that it has received.
-        const runContext = parameters[index] ?? getRunContext(session, name as MethodName);
-        return calls.run({ session, name, runContext }, () => method.apply(receiver, parameters));
+        const outer = getCall(session, name as MethodName);
+        const runContext = parameters[index] ?? outer?.runContext;
+        const call = outer?.runContext === runContext ? outer : undefined;
+        return calls.run(call ?? { session, name, runContext }, () =>
+          method.apply(receiver, parameters),
+        );
       },
     });
     wrappers.add(value);
@@ -61,16 +67,12 @@ export function captureRunContexts(
   });
 }
 
-/** Returns the context of the enclosing call of `name`. A read that an append makes has none. */
-export function getRunContext(session: object, name: MethodName): object | undefined {
+/** Returns the enclosing call of `name`. A read that an append makes has none. */
+export function getCall(session: object, name: MethodName): Call | undefined {
   const call = calls.getStore();
-  return call?.session === session && call.name === name ? call.runContext : undefined;
+  return call?.session === session && call.name === name ? call : undefined;
 }
 
-export function captureCallStack(): string {
-  const { stackTraceLimit } = Error;
-  Error.stackTraceLimit = Infinity;
-  const { stack } = new Error();
-  Error.stackTraceLimit = stackTraceLimit;
-  return String(stack);
+export function getRunContext(session: object, name: MethodName): object | undefined {
+  return getCall(session, name)?.runContext;
 }

@@ -1,20 +1,22 @@
-import type {
-  AgentInputItem,
-  SessionHistoryTransactionArgs,
-  SessionHistoryTransactionAwareSession,
+import {
+  type AgentInputItem,
+  getLogger,
+  type SessionHistoryTransactionArgs,
+  type SessionHistoryTransactionAwareSession,
 } from "@openai/agents-core";
 import {
   checkClient,
   computeDigest,
-  deleteOwnObjects,
-  hasOverrides,
+  readInventory,
   retryConflicts,
   runInOrder,
+  selectOwnRanges,
 } from "../adapter.js";
 import {
   checkInteger,
   checkName,
   checkPositiveInteger,
+  convertPositiveDuration,
   indexIn,
   objectOf,
   optional,
@@ -29,8 +31,7 @@ import {
   encodeItems,
   hasSuffix,
   type ItemVersion,
-  isOwnObject,
-  planReplacement,
+  isTransactionRecord,
   readTail,
   type Tail,
   TRANSACTION_PREFIX,
@@ -42,44 +43,48 @@ import {
   restorePendingView,
   restoreView,
 } from "./pending-calls.js";
-import { isWithinAppend, ReplacementGuard } from "./replacement-guard.js";
-import { captureCallStack, captureRunContexts, getRunContext } from "./run-context.js";
-import { listUnseenItems, planInsertion, RunViews, type View } from "./run-views.js";
+import {
+  commitReplacement,
+  getFirstIndex,
+  purgeItems,
+  type Replacement,
+  restoreItems,
+} from "./removals.js";
+import { captureRunContexts, getCall, getRunContext } from "./run-context.js";
+import { createView, listUnseenItems, planInsertion, RunViews } from "./run-views.js";
 
 export interface TiermemSessionOptions {
   /** The tiermem namespace. The default is "openai-agents-js". */
   namespace?: string;
+  /** For so long, `restoreItems` can restore an item that a call has removed. The default is a day. */
+  removedItemTtlMs?: number;
 }
 
-const checkOptions = objectOf({ namespace: optional(checkName, "openai-agents-js") });
+const DAY_MS = 24 * 60 * 60 * 1000;
+const logger = getLogger("tiermem");
 
-function createCompactorError(): InvalidArgumentError {
-  return new InvalidArgumentError(
-    "OpenAIResponsesCompactionSession cannot replace the history of a TiermemSession " +
-      "atomically; use TiermemCompactionSession",
-  );
-}
+const checkOptions = objectOf({
+  namespace: optional(checkName, "openai-agents-js"),
+  removedItemTtlMs: optional((name, value) => convertPositiveDuration(name, value) / 1000, DAY_MS),
+});
 
-/** Through a session class of the application, only the call stack shows the SDK's compaction. */
-function refuseSdkCompaction(stack: string): void {
-  if (/(replace|restore)UnderlyingSessionItems/.test(stack)) throw createCompactorError();
-}
-
-/** The history of one conversation, in the group `sessionId`. Each change is one commit. */
+/** The history of one conversation, in the group `sessionId`. Each change is atomic. */
 export class TiermemSession implements SessionHistoryTransactionAwareSession {
   /** With it, the runner tells the session which calls belong to one run. */
   readonly acceptsRunContext = true;
   protected readonly group: Group;
   protected readonly views: RunViews;
   readonly #client: Client;
-  readonly #guard = new ReplacementGuard();
+  readonly #removedItemTtlMs: number;
   /** The runs whose next append starts with a compaction item, which a subclass may encrypt. */
   readonly #compactingRuns = new WeakSet<object>();
 
   constructor(sessionId: string, client: Client, options: TiermemSessionOptions = {}) {
     checkName("sessionId", sessionId);
     this.#client = checkClient(client);
-    this.group = client.group(checkOptions("options", options).namespace, sessionId);
+    const { namespace, removedItemTtlMs } = checkOptions("options", options);
+    this.#removedItemTtlMs = removedItemTtlMs;
+    this.group = client.group(namespace, sessionId);
     this.views = new RunViews(JSON.stringify([this.group.namespace, sessionId]));
     captureRunContexts(this, new.target !== TiermemSession);
   }
@@ -95,7 +100,9 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   ): Promise<AgentInputItem[]> {
     if (typeof limit === "number" && limit <= 0) return [];
     if (limit !== Infinity) checkPositiveInteger("limit", limit);
-    return (await this.readForRun(limit, runContext)).objects.map(decodeItem);
+    return (await this.readForRun(limit, runContext, getCall(this, "getItems"))).objects.map(
+      decodeItem,
+    );
   }
 
   /** Returns all items, and the version for `replaceItems`. */
@@ -114,53 +121,59 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
 
   /** Removes and returns the newest item. Concurrent callers get different items. */
   async popItem(): Promise<AgentInputItem | undefined> {
-    refuseSdkCompaction(captureCallStack());
-    const { item, isRefused } = await this.runMutation(async () => {
+    return await this.runMutation(async () => {
       const tail = await readTail(this.group, 1);
-      if (this.#guard.isRollback(tail.version)) return { isRefused: true };
       const [item] = tail.objects.map(decodeItem);
-      if (item) await this.commitItems(planReplacement(tail, 1, []));
-      return { item };
+      if (item) await this.commitItems(tail, { count: 1, items: [] });
+      return item;
     });
-    if (isRefused) this.#refuseDeletion("popItem");
-    return item;
   }
 
   /**
-   * Deletes all items. The group is deleted too, unless it has other objects, a TTL or a target. It
-   * throws `ConflictError` if the call may belong to a compaction that would lose another writer's
-   * change.
+   * Removes all items. `purgeItems` deletes them at once. The runner passes `runContext` if it
+   * compacts with this method, which then throws `ConflictError` after a change by another writer.
    */
-  async clearSession(): Promise<void> {
-    const [stack, run] = [captureCallStack(), this.#guard.getRun()];
-    refuseSdkCompaction(stack);
-    const action = await this.runMutation(async () => {
-      const tail =
-        run?.hasRead || this.#guard.hasLaterItems() || isWithinAppend(stack)
-          ? await readTail(this.group)
-          : { version: (await this.group.stat()).version, objects: [] };
-      const action = this.#guard.decideClear(stack, run, tail);
-      if (action === "delete") {
-        const keepsGroup = await hasOverrides(this.group);
-        const version = await deleteOwnObjects(this.group, tail.version, isOwnObject, keepsGroup);
-        this.#guard.recordClear(stack, run, tail, version);
-      }
-      return action;
+  async clearSession(runContext?: object): Promise<void> {
+    const covered = runContext && this.views.beginWrite(runContext, 1);
+    const isCleared = await this.runMutation(async () => {
+      const options = { metadataOnly: true, skipsForeign: true, touch: false };
+      const tail = await readTail(this.group, Infinity, options);
+      if (covered && listUnseenItems(tail, covered)?.length !== 0) return false;
+      const { objects } = await readInventory(this.group, { prefix: TRANSACTION_PREFIX });
+      const end = `${objects.at(-1)?.name}\0`;
+      const deleteRanges = selectOwnRanges(objects, isTransactionRecord, end);
+      await this.commitItems(tail, { count: Infinity, items: [], deleteRanges });
+      return true;
     });
-    if (action === "refuse") this.#refuseDeletion("clearSession");
+    if (!isCleared) throw this.#createSummaryError();
+    if (runContext) this.views.setView(runContext, createView([]));
   }
 
   /** Replaces all items and returns the new version, or throws `ConflictError` after a change. */
   async replaceItems(items: AgentInputItem[], options: { ifVersion: number }): Promise<number> {
     const { ifVersion } = objectOf({ ifVersion: checkInteger })("options", options);
-    const commit = planReplacement(
-      { version: ifVersion, objects: [] },
-      Infinity,
-      encodeItems("items", items),
-    );
-    // The read refuses a foreign object among the items, which the commit would delete.
-    await readTail(this.group, Infinity, true);
-    return (await this.commitItems(commit)).version;
+    const replacement = { count: Infinity, items: encodeItems("items", items) };
+    const tail = await readTail(this.group, Infinity, { metadataOnly: true });
+    if (tail.version !== ifVersion)
+      throw new ConflictError(`${this.group} has version ${tail.version}, expected ${ifVersion}`);
+    return (await this.commitItems(tail, replacement)).version;
+  }
+
+  /**
+   * Puts removed items back at their positions, and returns their count. No item is removed. With
+   * `removalCount`, it undoes only so many of the latest pops, clears and replacements.
+   */
+  async restoreItems(removalCount?: number): Promise<number> {
+    if (optional(checkInteger)("removalCount", removalCount) === 0) return 0;
+    return await this.runMutation(() => restoreItems(this.group, removalCount));
+  }
+
+  /**
+   * Deletes the removed items at once, and returns their count. The group is deleted too, unless it
+   * has items, other objects, a TTL or a target.
+   */
+  async purgeItems(): Promise<number> {
+    return await this.runMutation(() => purgeItems(this.group));
   }
 
   /**
@@ -193,9 +206,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const digest = computeDigest(transaction.type + digestItems(suffix) + digestItems(items));
     // The runner stores an output that a guardrail has blocked or accepted with its compaction item.
     const hasSummary = runContext && items.some((item) => decodeItem(item).type === "compaction");
-    const covered =
-      hasSummary && this.views[isAppend ? "getCurrentView" : "getCoveredView"](runContext);
-    if (hasSummary) this.views.setCurrentView(runContext, covered || undefined);
+    const covered = runContext && this.views.beginWrite(runContext, isAppend ? 0 : Infinity);
     const error = await this.runMutation(async () => {
       const tail = await readTail(this.group, hasSummary ? Infinity : suffix.length || 1);
       const appliedDigest = (await this.group.get(name))?.toString();
@@ -210,13 +221,18 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
           `the history in ${this.group} does not end with the expected items`,
         );
       const plan = hasSummary
-        ? covered && planInsertion(tail, covered, items, suffix.length)
-        : { count: suffix.length, seen: items, unseen: [] };
+        ? covered && planInsertion(tail, covered, suffix.length)
+        : { count: suffix.length, seen: [], unseen: [] };
       if (!plan) return this.#createSummaryError();
-      const commit = planReplacement(tail, plan.count, [...plan.seen, ...plan.unseen]);
-      commit.puts.set(name, { data: digest });
-      const stored = (await this.commitItems(commit)).items.slice(0, plan.seen.length);
-      this.views.recordCommit(runContext, stored, commit.deleteRanges[0]?.start);
+      const { count, seen, unseen } = plan;
+      const replacement = {
+        count,
+        items: [...seen, ...items, ...unseen],
+        puts: { [name]: digest },
+      };
+      const stored = await this.commitItems(tail, replacement);
+      const runItems = stored.items.slice(0, seen.length + items.length);
+      if (runContext) this.views.recordCommit(runContext, runItems, stored.startName);
       return undefined;
     });
     if (error) throw error;
@@ -228,115 +244,104 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   ): Promise<ItemVersion[]> {
     const encoded = encodeItems("items", items);
     if (encoded.length === 0) return [];
+    if (!runContext) {
+      return await this.runMutation(async () => {
+        const tail = await readTail(this.group, 1, { metadataOnly: true });
+        return (await this.commitItems(tail, { count: 0, items: encoded })).items;
+      });
+    }
     const { pendingIds, resumedIds } = findUnpairedIds(items);
-    if (
-      runContext &&
-      (this.#compactingRuns.delete(runContext) || items[0]?.type === "compaction")
-    ) {
-      const covered = this.views.getCoveredView(runContext);
-      // A retry with the same context must not take the runner's last read for the model input.
-      this.views.setCurrentView(runContext, covered);
-      const seen = await this.#insertCompaction(
-        encoded,
-        pendingIds,
-        (tail) => covered ?? restorePendingView(tail, (id) => hasDecision(runContext, id)),
-      );
-      this.views.recordCommit(runContext, seen, seen[0]?.name);
-      return seen;
-    }
-    const run = runContext ? undefined : this.#guard.getRun();
-    const hasSummary = !runContext && items.some(({ type }) => type === "compaction");
-    const replacement = this.#guard.takeReplacement(run, encoded, hasSummary);
-    if (replacement) {
-      const batch = [...encoded, ...(replacement.laterItems ?? [])];
-      const seen = await this.#insertCompaction(
-        batch,
-        pendingIds,
-        () => replacement.view,
-        replacement.uncertainIds,
-      );
-      this.#guard.recordReplacement(run);
-      return seen;
-    }
-    if (run && resumedIds.size > 0) run.resumedIds = resumedIds;
-    const needsHistory = (runContext ?? run) && pendingIds.size + resumedIds.size > 0;
+    const stored =
+      this.#compactingRuns.delete(runContext) || items[0]?.type === "compaction"
+        ? await this.#insertCompaction(encoded, pendingIds, runContext)
+        : await this.#appendRunItems(encoded, pendingIds, resumedIds, runContext);
+    const last = items.at(-1);
+    if (last && "role" in last && last.role === "assistant" && pendingIds.size === 0)
+      this.views.endRun(runContext);
+    return stored;
+  }
+
+  async #appendRunItems(
+    encoded: EncodedItem[],
+    pendingIds: Set<string>,
+    resumedIds: Set<string>,
+    runContext: object,
+  ): Promise<ItemVersion[]> {
+    let view = this.views.beginWrite(runContext, resumedIds.size > 0 ? Infinity : 0);
+    const needsHistory = pendingIds.size + resumedIds.size > 0;
     const stored = await this.runMutation(async () => {
-      const tail = await (needsHistory ? readTail(this.group) : readTail(this.group, 1, true));
-      if (resumedIds.size > 0)
-        this.views.setCurrentView(runContext, runContext && restoreView(tail, resumedIds));
-      const view =
-        needsHistory &&
-        (run ? this.#guard.getView(run, tail) : this.views.getCurrentView(runContext));
-      const unseenItems = view && listUnseenItems(tail, view);
-      const position = { version: tail.version, start: tail.objects.length };
+      const tail = await (needsHistory
+        ? readTail(this.group)
+        : readTail(this.group, 1, { metadataOnly: true }));
+      if (resumedIds.size > 0) {
+        view = restoreView(tail, resumedIds);
+        this.views.setView(runContext, view);
+      }
+      const unseenItems = needsHistory && view && listUnseenItems(tail, view);
+      const position = { version: tail.version, start: tail.nextIndex };
       const batch = unseenItems
         ? attachView(encoded, pendingIds, { ...position, unseenItems })
         : encoded;
-      return (await this.commitItems(planReplacement(tail, 0, batch))).items;
+      return (await this.commitItems(tail, { count: 0, items: batch })).items;
     });
     this.views.recordCommit(runContext, stored);
     return stored;
   }
 
-  #refuseDeletion(method: string): never {
-    this.#guard.recordRefusal();
-    throw new ConflictError(
-      `${method} has not changed ${this.group}, because the call may belong to a compaction whose ` +
-        `summary lacks a change of another writer. To delete the items, repeat ${method} without a ` +
-        "read in between. To compact, use TiermemCompactionSession or replaceItems, and give a " +
-        "wrapper class acceptsRunContext and replaceHistoryWithCompaction",
-    );
-  }
-
-  /** Stores `items` before the items that are not in the view that the summary covers. */
+  /** Stores `items` before the items that the run of `runContext` has not seen. */
   async #insertCompaction(
     items: EncodedItem[],
     pendingIds: Set<string>,
-    getCoveredView: (tail: Tail) => View | undefined,
-    uncertainIds?: Set<string>,
+    runContext: object,
   ): Promise<ItemVersion[]> {
-    const seen = await this.runMutation(async () => {
+    const knownView = this.views.beginWrite(runContext, 1);
+    const runItems = await this.runMutation(async () => {
       const tail = await readTail(this.group);
-      const covered = getCoveredView(tail);
-      const plan = covered && planInsertion(tail, covered, items);
+      const covered = knownView ?? restorePendingView(tail, (id) => hasDecision(runContext, id));
+      const plan = covered && planInsertion(tail, covered);
       if (!plan) return undefined;
-      const start = tail.objects.length - plan.count;
-      const position = { version: tail.version, start, unseenItems: [] };
-      const batch = attachView(plan.seen, pendingIds, position, uncertainIds);
-      const commit = planReplacement(tail, plan.count, [...batch, ...plan.unseen]);
-      return (await this.commitItems(commit)).items.slice(0, batch.length);
+      const { count, seen, unseen } = plan;
+      const start = getFirstIndex(tail, { count, items: [...seen, ...unseen] }) + seen.length;
+      const batch = attachView(items, pendingIds, {
+        version: tail.version,
+        start,
+        unseenItems: [],
+      });
+      const stored = await this.commitItems(tail, { count, items: [...seen, ...batch, ...unseen] });
+      const runItems = stored.items.slice(0, seen.length + batch.length);
+      this.views.recordCommit(runContext, runItems, stored.startName);
+      return runItems;
     });
-    if (!seen) throw this.#createSummaryError();
-    return seen;
+    if (!runItems) throw this.#createSummaryError();
+    return runItems;
   }
 
   #createSummaryError(): ConflictError {
     return new ConflictError(
-      `the model has compacted items of ${this.group} that another writer has removed or ` +
-        "compacted, or that the session cannot identify, so its turn is not stored; start a new run",
+      `the model has compacted items of ${this.group} that another writer has ` +
+        "changed, or that the session cannot identify, so its turn is not stored; start a new run",
     );
   }
 
-  protected readHistory(limit?: number): Promise<Tail> {
-    return retryConflicts(this.group, () => readTail(this.group, limit));
-  }
-
-  protected async readForRun(limit: number, runContext: object | undefined): Promise<Tail> {
-    if (!runContext) return await this.#guard.recordRead(() => this.readHistory(limit));
-    this.#guard.hasRunContext = true;
-    const stack = captureCallStack();
-    const tail = await this.readHistory(limit);
-    this.views.recordRead(runContext, tail.objects, stack);
+  protected async readHistory(limit?: number): Promise<Tail> {
+    const tail = await retryConflicts(this.group, () => readTail(this.group, limit));
+    if (tail.hasRemovedItems && tail.objects.length === 0) {
+      logger.warn(
+        `The session in ${this.group} is empty, but has removed items. restoreItems() restores ` +
+          "all, restoreItems(1) those of the last removal, and purgeItems() deletes them.",
+      );
+    }
     return tail;
   }
 
-  /** Commits a result of `planReplacement`, and returns the items that it has stored. */
-  protected async commitItems(
-    commit: ReturnType<typeof planReplacement>,
-  ): Promise<{ version: number; items: ItemVersion[] }> {
-    const { version } = await this.group.commit(commit);
-    this.#guard.recordCommit(commit.ifVersion, version);
-    return { version, items: Array.from(commit.puts.keys(), (name) => ({ name, version })) };
+  protected async readForRun(limit: number, runContext?: object, call?: object): Promise<Tail> {
+    const tail = await this.readHistory(limit);
+    if (runContext) this.views.recordRead(runContext, tail.objects, call);
+    return tail;
+  }
+
+  protected commitItems(tail: Tail, replacement: Replacement) {
+    return commitReplacement(this.group, tail, replacement, this.#removedItemTtlMs);
   }
 
   protected runMutation<Result>(attempt: () => Promise<Result>): Promise<Result> {
@@ -345,20 +350,3 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     );
   }
 }
-
-// `OpenAIResponsesCompactionSession` replaces a history with `clearSession` and `addItems`, which
-// loses it in a crash and deletes concurrent turns. Its constructor tests the wrapped session for a
-// symbol that the SDK does not export, so only a trap in the prototype chain can answer that test.
-Object.setPrototypeOf(
-  TiermemSession.prototype,
-  new Proxy(
-    {},
-    {
-      has(target, key) {
-        if (typeof key !== "symbol" || key.description !== "OPENAI_SESSION_API")
-          return key in target;
-        throw createCompactorError();
-      },
-    },
-  ),
-);
