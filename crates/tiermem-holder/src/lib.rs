@@ -12,6 +12,7 @@ mod erasure;
 mod fetch;
 mod former_references;
 mod hedging;
+mod live_bytes;
 mod payloads;
 mod pins;
 mod reclaim;

@@ -4,9 +4,10 @@
 //! It is the size of the copies that the wave has dropped, minus the growth of the garbage since the quiet
 //! period. Garbage is all allocated space beyond the live copies.
 //!
-//! Only the leader of a shard reports live bytes. Its node has one copy of each fresh and warm payload, and
-//! the model divides the other copies evenly among the other voters. That is exact for the sum of all nodes.
-//! For one node it is exact in a cooling wave with one warm copy, as long as the fresh bytes are constant.
+//! A model assigns the dropped copies to nodes: the leader of a shard has one copy of each fresh and warm
+//! payload, and the other voters share the others evenly. That is exact only for the sum of all nodes, because
+//! copies stay behind when a leader changes. So the garbage follows from the live bytes that each node
+//! reports, and from the model only for a baseline that reports none.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -260,12 +261,15 @@ impl Part<'_> {
     }
 
     pub fn get_garbage_bytes(&self, time_s: f64) -> f64 {
-        let live_bytes = self.sum_holdings(|holding, shard| {
-            let (sample, _) = shard.get_entry(time_s);
-            sample.fresh_bytes as f64 * holding.fresh_copy_count
-                + sample.warm_bytes as f64 * holding.warm_copy_count
-        });
-        self.get_allocated_bytes(time_s) - live_bytes
+        let estimate_live_bytes = || {
+            self.sum_holdings(|holding, shard| {
+                let (sample, _) = shard.get_entry(time_s);
+                sample.fresh_bytes as f64 * holding.fresh_copy_count
+                    + sample.warm_bytes as f64 * holding.warm_copy_count
+            })
+        };
+        let live_bytes: Option<f64> = self.nodes.iter().map(|n| n.find_live_bytes(time_s)).sum();
+        self.get_allocated_bytes(time_s) - live_bytes.unwrap_or_else(estimate_live_bytes)
     }
 
     /// The space that the whole wave can free.

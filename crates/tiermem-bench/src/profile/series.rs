@@ -79,6 +79,8 @@ pub struct NodeSeries {
     pub node_id: u32,
     times_ms: Column,
     allocated_kb: Column,
+    /// Empty if the node does not report it.
+    live_kb: Column,
     /// The increase since the first sample, in the unit of [`get_unit`]. A constant counter is absent.
     counters: BTreeMap<String, Column>,
     pub led_shards: BTreeMap<u32, LedShard>,
@@ -96,6 +98,11 @@ impl NodeSeries {
     /// The space of the segments in the file system.
     pub fn get_allocated_bytes(&self, time_s: f64) -> f64 {
         self.allocated_kb.0[self.find_index(time_s)] as f64 * 1e3
+    }
+
+    /// The size of the copies in the segments, if the node reports it.
+    pub fn find_live_bytes(&self, time_s: f64) -> Option<f64> {
+        self.live_kb.0.get(self.find_index(time_s)).map(|kb| *kb as f64 * 1e3)
     }
 
     /// The increase of each counter in each second. `None` if `period` has fewer than two samples.
@@ -175,6 +182,10 @@ impl Recorder {
         // A build that does not report the allocation punches no holes.
         let allocated_bytes = status.allocated_segment_bytes.unwrap_or(status.nvme_bytes);
         series.allocated_kb.0.push((allocated_bytes / 1000) as i64);
+        let live_kb = status.live_segment_bytes.map(|bytes| (bytes / 1000) as i64);
+        if let Some(live_kb) = live_kb.or(series.live_kb.0.last().copied()) {
+            series.live_kb.0.resize(sample_count + 1, live_kb);
+        }
         let replicas = status.replicas.iter();
         for replica in replicas.filter(|r| r.shard_id > 0 && r.leader_id == status.node_id) {
             let create_shard =

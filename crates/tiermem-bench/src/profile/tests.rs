@@ -118,6 +118,19 @@ fn one_node_that_frees_slowly_misses_the_gate_although_all_have_migrated() {
 }
 
 #[test]
+fn leader_whose_copies_are_on_another_node_has_freed_its_part() {
+    let series = record_series(|node_id, second| {
+        let mut status = create_status(node_id, second, 200 * MB);
+        let copy_count = [0, 2, 1, 1, 1][node_id as usize - 1];
+        let live_bytes = copy_count * status.replicas[0].warm_bytes;
+        status.live_segment_bytes = Some(live_bytes);
+        status.allocated_segment_bytes = Some(live_bytes + 100 * MB);
+        Some(status)
+    });
+    assert_eq!(summarize_wave(&series)["duration_s"], 5.0);
+}
+
+#[test]
 fn stopped_node_is_an_outage_and_its_counters_continue_after_the_restart() {
     let series = record_series(|node_id, second| {
         let mut status = create_status(node_id, second, 200 * MB);

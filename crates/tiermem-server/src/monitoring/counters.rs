@@ -71,13 +71,17 @@ pub(crate) async fn add_counters(
 ) -> Result<()> {
     status.counters = collect_wait_counters(&gateway.request_metrics, service);
     let directory = gateway.segment_directory.clone();
+    let store = service.get_node().ok().map(|node| node.store.clone());
     let measurement = tokio::task::spawn_blocking(move || {
-        (read_machine_counters(&directory), measure_allocated_segment_bytes(&directory).ok())
+        let live_bytes = store.and_then(|store| store.count_live_bytes().ok());
+        let allocated_bytes = measure_allocated_segment_bytes(&directory).ok();
+        (read_machine_counters(&directory), allocated_bytes, live_bytes)
     });
-    let (machine_counters, allocated_bytes) = (measurement.await)
+    let (machine_counters, allocated_bytes, live_bytes) = (measurement.await)
         .map_err(|error| Error::unavailable(format!("cannot read the counters: {error}")))?;
     status.counters.extend(machine_counters);
     status.counters.retain(|_, value| *value > 0);
     status.allocated_segment_bytes = allocated_bytes;
+    status.live_segment_bytes = live_bytes;
     Ok(())
 }
