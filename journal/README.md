@@ -73,6 +73,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The schema of a shard](design/shard-schema.md)
 - [Compression](design/compression.md)
 - [Search](design/search.md)
+- [Index pages that outlive removals](design/search-removed-rows.md)
 - [Scrubbing the index, the Raft log and packs](design/scrub.md)
 - [Density: 50 million entries on a node](design/density.md)
 - [The block size of the index](design/index-block-size.md)

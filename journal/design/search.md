@@ -28,6 +28,8 @@ A page covers the documents in a range of slots. It has their names, times, attr
 | Stored pages with dead rows, and a rebuild by erasure | Erasure needs a new step that can fail or lag. A first search must compare every row with the index. |
 | **Stored pages that apply drops with any of their documents** | Every row of a stored page is live. Erasure sees only one more dead payload. An overwrite costs the later rewrite of a page. |
 
+Cluster version 8 [keeps dead rows after all](search-removed-rows.md).
+
 The leader writes pages in the background, with an entry that changes no version. Documents without a stored page get pages of the same format in DRAM.
 
 ## Keeping the pages in DRAM current

@@ -7,8 +7,8 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 A shard records each deletion as a hash of the key of its group or namespace. Every node runs a pass three times within the
 deadline, and at once if it was down for longer than that interval:
 
-1. It catches up with its shards, and has each payload that begins with trimmed records rewritten without them. It
-   waits until the deleted rows are gone and the migrations that were then running have ended.
+1. It catches up with its shards, and has each payload that begins with trimmed records rewritten without them, and
+   [each index page with deleted rows](search.md) replaced. It waits until the deleted rows are gone and the migrations that were then running have ended.
 2. It blanks the messages of recorded refusals, which quote names. A later retry of such a request
    gets the same kind of error, without the details.
 3. It finds the segments with a dead payload of those groups, and has the live payloads moved out. It

@@ -32,7 +32,7 @@ use std::sync::Arc;
 pub use compaction::Compact;
 pub use dropped::DroppedPayloads;
 pub use erasure::{
-    CompactForErasure, DiscardStalledPacks, ErasureState, ExportLease, LiveBytes,
+    CompactForErasure, DiscardStalledPacks, EraseRemovedRows, ErasureState, ExportLease, LiveBytes,
     RewriteTrimmedPayloads, compute_max_erasure_pause, load_hashes, measure_age, poll_erasure,
     request_compaction, rewrite_trimmed_payloads, wait_for_index_purge,
 };

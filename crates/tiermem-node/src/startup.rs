@@ -45,6 +45,7 @@ pub(crate) async fn start_subsystems(
     quota::start(node);
     start_holder(store);
     split::start(node);
+    crate::data::register_search_calls(node);
     migrator.start();
     node.backups.start();
     migrator.start_copy_checks();

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 use tiermem_proto::{GroupKey, PayloadId};
@@ -15,7 +16,7 @@ use tiermem_storage::{Result, StorageError};
 use crate::page::MAX_ROW_COUNT;
 
 /// Vectors shrink to a quarter, so this many bytes of documents fill a page.
-const MAX_SOURCE_BYTES: u64 = 4 * MAX_PAYLOAD_BYTES as u64;
+pub const MAX_SOURCE_BYTES: u64 = 4 * MAX_PAYLOAD_BYTES as u64;
 /// Pages in DRAM merge up to this size, which bounds the work of a search after one new document.
 const MAX_MERGED_BYTES: u64 = 512 << 10;
 
@@ -29,8 +30,10 @@ pub struct PageSpan {
     pub slots: Range<Slot>,
     /// The number of documents in `slots`.
     pub document_count: usize,
-    /// The documents that have been removed since `id` was allocated.
+    /// The removed documents that the page may have, in ascending order.
     pub removed: Vec<Slot>,
+    /// The documents of `slots` when `id` was allocated, unless that was for a stored page.
+    initial_slots: Option<Arc<Vec<Slot>>>,
     /// The payload that stores the page.
     pub stored_slot: Option<Slot>,
     /// An estimate of the bytes from which the page is loaded.
@@ -38,6 +41,43 @@ pub struct PageSpan {
 }
 
 impl PageSpan {
+    /// The memory of its lists of slots.
+    pub fn measure_slots(&self) -> u64 {
+        let initial_count = self.initial_slots.as_ref().map_or(0, |slots| slots.capacity());
+        ((self.removed.capacity() + initial_count) * size_of::<Slot>()) as u64
+    }
+
+    fn list_documents(&self) -> Option<impl Iterator<Item = Slot>> {
+        let slots = self.initial_slots.as_ref()?.iter().copied();
+        Some(slots.filter(|slot| self.removed.binary_search(slot).is_err()))
+    }
+
+    /// Applies `removals`, or else compares the span with the rows of `group`. Returns whether its page
+    /// remains useful.
+    fn apply_removals(
+        &mut self,
+        removals: Option<&[Slot]>,
+        index: &dyn IndexRead,
+        group: &GroupKey,
+    ) -> Result<bool> {
+        let previous_count = self.removed.len();
+        if let Some(removals) = removals {
+            self.removed.extend(removals.iter().filter(|slot| self.slots.contains(slot)));
+            self.removed.sort_unstable();
+        } else {
+            let documents = scan_documents(index, group, self.slots.clone());
+            let slots: Vec<_> = documents.map(|row| Ok(row?.slot)).collect::<Result<_>>()?;
+            let Some(initial_slots) = &self.initial_slots else {
+                return Ok(slots.len() == self.document_count);
+            };
+            let is_removed = |slot: &Slot| slots.binary_search(slot).is_err();
+            self.removed = initial_slots.iter().copied().filter(is_removed).collect();
+        }
+        let added_count = self.removed.len().saturating_sub(previous_count);
+        self.document_count = self.document_count.saturating_sub(added_count);
+        Ok(self.removed.len() <= self.document_count)
+    }
+
     /// An upper estimate of the payload bytes that building the page from its documents holds.
     pub fn estimate_source_bytes(&self) -> u64 {
         let max_bytes = (self.document_count * MAX_PAYLOAD_BYTES) as u64;
@@ -71,14 +111,18 @@ impl Layout {
         let previous = if self.position.0 == record.created_version { self } else { &empty };
         let stored = list_stored_pages(index, group, record)?;
         let ids = BTreeMap::from_iter(previous.spans.iter().map(|s| (s.stored_slot, s.id)));
-        let mut spans = Vec::from_iter(stored.iter().map(|page| PageSpan {
-            id: ids.get(&Some(page.slot)).copied().unwrap_or_else(&allocate_id),
-            slots: page.slots.clone(),
-            document_count: page.document_count as usize,
-            removed: Vec::new(),
-            stored_slot: Some(page.slot),
-            load_bytes: page.size.into(),
-        }));
+        let create_span = |page: &StoredPage| {
+            Ok(PageSpan {
+                id: ids.get(&Some(page.slot)).copied().unwrap_or_else(&allocate_id),
+                slots: page.slots.clone(),
+                document_count: page.document_count as usize,
+                removed: page.list_removed_slots()?,
+                initial_slots: None,
+                stored_slot: Some(page.slot),
+                load_bytes: page.size.into(),
+            })
+        };
+        let mut spans: Vec<_> = stored.iter().map(create_span).collect::<Result<_>>()?;
 
         let removals = state.list_removals_since(previous.removal_count);
         let mut unknown = Vec::new();
@@ -90,20 +134,7 @@ impl Layout {
             }
             let load_bytes = span.estimate_source_bytes();
             let mut span = PageSpan { stored_slot: None, load_bytes, ..span.clone() };
-            let is_valid = match &removals {
-                Some(removals) => {
-                    for slot in removals.iter().filter(|slot| span.slots.contains(slot)) {
-                        span.removed.push(*slot);
-                        span.document_count = span.document_count.saturating_sub(1);
-                    }
-                    span.removed.len() <= span.document_count
-                }
-                None => {
-                    let mut documents = scan_documents(index, group, span.slots.clone());
-                    documents.try_fold(0, |count, row| row.map(|_| count + 1))?
-                        == span.document_count
-                }
-            };
+            let is_valid = span.apply_removals(removals.as_deref(), index, group)?;
             if is_valid { spans.push(span) } else { unknown.push(span.slots) }
         }
         unknown.extend(list_gaps(previous.end..all_slots.end, &stored));
@@ -128,7 +159,7 @@ impl Layout {
 }
 
 /// The parts of `slots` that none of the sorted `pages` covers.
-fn list_gaps(mut slots: Range<Slot>, pages: &[StoredPage]) -> Vec<Range<Slot>> {
+pub fn list_gaps(mut slots: Range<Slot>, pages: &[StoredPage]) -> Vec<Range<Slot>> {
     let (first, end) = (pages.partition_point(|page| page.slots.end <= slots.start), slots.end);
     let mut gaps = Vec::new();
     for page in pages[first..].iter().take_while(|page| page.slots.start < end) {
@@ -155,9 +186,11 @@ fn divide_documents(
             slots: slot..slot,
             document_count: 0,
             removed: Vec::new(),
+            initial_slots: None,
             stored_slot: None,
             load_bytes: 0,
         });
+        Arc::make_mut(span.initial_slots.get_or_insert_default()).push(slot);
         span.slots.end = slot.get_successor();
         span.document_count += 1;
         span.load_bytes += u64::from(payload.get_logical_size());
@@ -174,63 +207,11 @@ fn merge_last_spans(spans: &mut Vec<PageSpan>, allocate_id: impl Fn() -> Payload
         && first.document_count + second.document_count <= MAX_ROW_COUNT
         && first.load_bytes + second.load_bytes <= MAX_MERGED_BYTES
     {
+        let documents = first.list_documents().zip(second.list_documents());
+        first.initial_slots = documents.map(|(left, right)| Arc::new(left.chain(right).collect()));
         (first.id, first.removed, first.slots.end) = (allocate_id(), Vec::new(), second.slots.end);
         first.document_count += second.document_count;
         first.load_bytes += second.load_bytes;
         spans.pop();
     }
-}
-
-/// The consecutive documents of the next page to store.
-pub struct PagePlan {
-    /// The documents of the small pages that directly precede `documents`, and that the page may replace.
-    pub merged_documents: Vec<Slice>,
-    /// The documents without a page; at least one.
-    pub documents: Vec<Slice>,
-}
-
-/// Selects the first documents from `start` without a page. Returns `None` if there is none.
-pub fn plan_stored_page(
-    index: &dyn IndexRead,
-    (group, record): (&GroupKey, &GroupRecord),
-    start: Slot,
-) -> Result<Option<PagePlan>> {
-    let (stored, all_slots) =
-        (list_stored_pages(index, group, record)?, record.get_document_slots());
-    for gap in list_gaps(all_slots, &stored).into_iter().filter(|gap| gap.end > start) {
-        let (mut documents, mut bytes) = (Vec::new(), 0);
-        let rows = scan_documents(index, group, gap.start.max(start)..gap.end);
-        for document in rows.take(MAX_ROW_COUNT) {
-            let document = document?;
-            bytes += document.range.len() as u64;
-            documents.push(document);
-            if bytes >= MAX_SOURCE_BYTES {
-                break;
-            }
-        }
-        if documents.is_empty() {
-            continue;
-        }
-        let (new_count, mut source_bytes) = (documents.len(), bytes);
-        for page in stored.iter().rev().skip_while(|page| page.slots.end > gap.start) {
-            bytes += u64::from(page.size);
-            let page_count = page.document_count as usize;
-            if bytes > MAX_PAYLOAD_BYTES as u64
-                || page_count > (2 * documents.len()).min(MAX_ROW_COUNT - documents.len())
-            {
-                break;
-            }
-            let rows = scan_documents(index, group, page.slots.start..documents[0].slot);
-            let earlier = rows.take(page_count + 1).collect::<Result<Vec<_>>>()?;
-            // The page of a repetitive text is much smaller than that text.
-            source_bytes += earlier.iter().map(|document| document.range.len() as u64).sum::<u64>();
-            if earlier.len() != page_count || source_bytes > MAX_SOURCE_BYTES {
-                break;
-            }
-            documents.splice(..0, earlier);
-        }
-        let new_documents = documents.split_off(documents.len() - new_count);
-        return Ok(Some(PagePlan { merged_documents: documents, documents: new_documents }));
-    }
-    Ok(None)
 }

@@ -17,7 +17,7 @@ use crate::layout::PageSpan;
 use crate::tokens::NormalizedText;
 use crate::vector::{QuantizedVector, VectorBlock};
 
-/// Row numbers have 16 bits. A larger page would take longer to build again after an overwrite.
+/// Row numbers have 16 bits. A larger page would take longer to replace.
 pub const MAX_ROW_COUNT: usize = 4096;
 /// The version and ordinal of the slot, the token count and the write time.
 const ROW_BYTES: usize = 24;
@@ -203,8 +203,10 @@ fn merge_postings<'a>(
 /// Whether `data`, which was stored or built for `span` at any time, is a page with all its documents.
 pub fn has_documents(data: &[u8], span: &PageSpan) -> bool {
     Page::open(data).is_ok_and(|page| {
-        let removed_count = span.removed.iter().filter_map(|slot| page.find_row(*slot)).count();
-        page.get_row_count() == span.document_count + removed_count
+        let count_removed = || span.removed.iter().filter_map(|slot| page.find_row(*slot)).count();
+        // Each row is a document of `span` or one of its removed ones, so a page with all needs no lookup.
+        page.get_row_count() == span.document_count + span.removed.len()
+            || page.get_row_count() == span.document_count + count_removed()
     })
 }
 

@@ -100,8 +100,10 @@ impl PageInput {
 struct OpenPage<'a> {
     page: Page<&'a [u8]>,
     group: &'a GroupScope,
-    /// The rows of deleted and replaced objects, in ascending order.
+    /// The rows of deleted and replaced objects.
     dead_rows: Vec<usize>,
+    /// One bit for each row up to the last of `dead_rows`, which is set for those.
+    dead_bitmap: Vec<u64>,
     /// For each row, whether it matches the filter. It is allocated at the first use of a filter.
     filter_results: OnceCell<Vec<OnceCell<bool>>>,
     initial_filter_results: &'a [bool],
@@ -118,17 +120,20 @@ impl<'a> OpenPage<'a> {
         }
         dead_rows.sort_unstable();
         dead_rows.dedup();
+        let mut dead_bitmap = vec![0; dead_rows.last().map_or(0, |row| row / 64 + 1)];
+        dead_rows.iter().for_each(|row| dead_bitmap[row / 64] |= 1 << (row % 64));
         Ok(Self {
             page,
             group,
             dead_rows,
+            dead_bitmap,
             filter_results: OnceCell::new(),
             initial_filter_results: filter_results,
         })
     }
 
     fn is_live(&self, row: usize) -> bool {
-        self.dead_rows.binary_search(&row).is_err()
+        self.dead_bitmap.get(row / 64).is_none_or(|word| word >> (row % 64) & 1 == 0)
     }
 
     fn is_selected(&self, query: &Query, row: usize) -> bool {

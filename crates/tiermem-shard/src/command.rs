@@ -237,6 +237,14 @@ pub enum Command {
         /// The due time of the groups whose requirement changes.
         due_time: AgingTime,
     },
+    /// As [`Command::StoreSearchPages`], but it accepts pages whose documents have been overwritten since
+    /// they were built. It needs cluster version 8 in the snapshot from which they were built.
+    ReplaceSearchPages {
+        /// The pages.
+        write: crate::search::PageWrite,
+        /// For each page, the slots of its rows.
+        row_slots: Vec<Vec<Slot>>,
+    },
 }
 
 /// The longer TTL that a later shard of a restored namespace sets in its first shard.

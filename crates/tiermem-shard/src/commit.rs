@@ -168,6 +168,7 @@ impl Writer<'_> {
             self.extension.disputed_time_version = Some(version);
         }
         if has_deleted_objects {
+            self.mark_removals_erasable(&mut record);
             self.record_group_deletion(&group)?;
         }
         record.extension.commit_version = None;

@@ -102,7 +102,9 @@ impl Writer<'_> {
         match object {
             ObjectRow::Value { payloads, extensions: ValueExtensions { document, .. }, .. } => {
                 if document.size > 0 {
-                    self.remove_document(group, record, payloads.first_slot, *document)?;
+                    let slot = payloads.first_slot;
+                    let is_hidden = record.is_version_hidden(key, slot.version);
+                    self.remove_document(group, record, slot, *document, is_hidden)?;
                 }
                 for (slot, _) in payloads.iter() {
                     let key = keys::encode_payload(group, slot);

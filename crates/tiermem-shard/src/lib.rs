@@ -242,7 +242,10 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
                 writer.replace_trimmed_payload(replacement, time)?;
             }
         }
-        Command::StoreSearchPages(write) => writer.store_search_pages(write)?,
+        Command::StoreSearchPages(write) => writer.store_search_pages(write, None)?,
+        Command::ReplaceSearchPages { write, row_slots } => {
+            writer.store_search_pages(write, Some(row_slots))?
+        }
         Command::DropSearchPages { group, slots } => writer.drop_search_pages(&group, &slots)?,
         Command::CorrectWriteTimes { corrections, completed_version } => {
             writer.correct_write_times(corrections, completed_version)?

@@ -90,6 +90,7 @@ impl Writer<'_> {
             record.version = self.advance_counter();
             let scopes = DeletionScope::list_for_operations(&group, &deletions, false);
             self.add_to_deletion_filter(&scopes);
+            self.mark_removals_erasable(&mut record);
             self.record_group_deletion(&group)?;
             record.update_requirement(&self.shard.kind_targets, due_time);
             self.put_group(&group, &record, indexed);

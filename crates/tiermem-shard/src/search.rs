@@ -1,11 +1,8 @@
-//! The rows of search. A *document* is a value whose first payload begins with its search fields. A
-//! *stored page* is a payload that indexes all documents in a range of slots.
+//! The rows of search. A *document* is a value whose first payload begins with its search fields.
 //!
-//! Invariants:
-//! - The entry that removes a document also removes its page. A stored page therefore has no bytes
-//!   of a removed document, and erasure needs no step for pages.
-//! - A page changes no version and no result of a read.
-//! - Documents enter the version log only at its end, so a range of slots never gains one.
+//! Invariant: documents enter the version log only at its end, so a range of slots never gains one.
+
+mod pages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,18 +10,20 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::codec::{self, is_default};
-use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, check_limit};
+use tiermem_proto::limits::check_limit;
 use tiermem_proto::tags::TAG_PREFIX;
-use tiermem_proto::{AgingTime, Epoch, Error, GroupKey, PackId};
+use tiermem_proto::{Error, GroupKey};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
+pub use self::pages::{
+    NewPage, PageRemovals, PageWrite, StoredPage, count_archived_page_bytes, list_stored_pages,
+};
 use crate::counter::Counter;
-use crate::keys::{self, Key, KeyReader, RowRange, Table};
-use crate::parts::PayloadExtension;
+use crate::keys::{self, KeyReader, RowRange};
 use crate::query::{self, Slice};
 use crate::writer::Writer;
-use crate::{DurableTier, GroupRecord, NewPayload, PayloadRecord, Slot, rows, split};
+use crate::{GroupRecord, PayloadRecord, Slot, rows, split};
 
 /// A search that has missed more removals scans the documents without a stored page.
 const RECENT_REMOVAL_COUNT: usize = 16;
@@ -36,10 +35,12 @@ const MAX_DIMENSION_SCAN_COUNT: usize = 16_384;
 static EMPTY_STATE: SearchState = SearchState {
     document_count: 0,
     paged_count: 0,
+    removed_row_count: 0,
     counts_by_dimension: BTreeMap::new(),
     last_version: 0,
     change_count: 0,
     removal_count: 0,
+    erasable_removal_count: 0,
     recent_removals: Vec::new(),
     write_time_ranges: Vec::new(),
 };
@@ -108,6 +109,9 @@ pub struct SearchState {
     /// The number of documents in stored pages.
     #[serde(rename = "p", skip_serializing_if = "is_default")]
     pub paged_count: u64,
+    /// The number of removed documents that stored pages still have. It needs cluster version 8.
+    #[serde(rename = "x", skip_serializing_if = "is_default")]
+    pub removed_row_count: u64,
     /// The number of documents whose embeddings have each dimension count; never 0.
     #[serde(rename = "d", skip_serializing_if = "is_default")]
     counts_by_dimension: BTreeMap<u32, u64>,
@@ -120,7 +124,11 @@ pub struct SearchState {
     /// The number of documents that have ever been removed.
     #[serde(rename = "r", skip_serializing_if = "is_default")]
     pub removal_count: u64,
-    /// The version and ordinal of the latest of them, the oldest first.
+    /// `removal_count` at the latest deletion of an object. Any of those removals may be a value of that
+    /// object. It needs cluster version 8.
+    #[serde(rename = "e", skip_serializing_if = "is_default")]
+    pub erasable_removal_count: u64,
+    /// The version and ordinal of the latest removed documents, the oldest first.
     #[serde(rename = "l", skip_serializing_if = "is_default")]
     recent_removals: Vec<(u64, u32)>,
     /// In version order. Any element needs cluster version 7.
@@ -168,6 +176,7 @@ impl SearchState {
         Self {
             document_count: counted.document_count,
             paged_count: counted.paged_count,
+            removed_row_count: counted.removed_row_count,
             counts_by_dimension: counted.counts_by_dimension.clone(),
             last_version: self.last_version.max(counted.last_version),
             ..self.clone()
@@ -209,47 +218,6 @@ impl GroupRecord {
     }
 }
 
-/// A row of `Table::SearchPages`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoredPage {
-    /// From its first document to the successor of its last one.
-    pub slots: Range<Slot>,
-    /// The number of documents in `slots`.
-    pub document_count: u32,
-    /// The payload of the page, which is a sibling of its last document.
-    pub slot: Slot,
-    /// The size of that payload.
-    pub size: u32,
-}
-
-/// One page of a [`PageWrite`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NewPage {
-    /// The slot of its first document.
-    pub first_slot: Slot,
-    /// The slot of its last document.
-    pub last_slot: Slot,
-    /// The number of documents from `first_slot` to `last_slot`.
-    pub document_count: u32,
-    /// Its bytes, in three segments.
-    pub payload: NewPayload,
-}
-
-/// The argument of [`crate::Command::StoreSearchPages`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PageWrite {
-    /// The group.
-    pub group: GroupKey,
-    /// The `created_version` that the group must still have.
-    pub created_version: u64,
-    /// The `removal_count` that the group must still have. All documents of `pages` existed then.
-    pub removal_count: u64,
-    /// Each replaces the stored pages that it overlaps.
-    pub pages: Vec<NewPage>,
-    /// The due time of the group.
-    pub time: AgingTime,
-}
-
 /// Lazily reads the search fields of the documents in `slots`, as slices of their payloads.
 pub fn scan_documents<'a>(
     index: &'a dyn IndexRead,
@@ -270,40 +238,6 @@ pub fn scan_documents<'a>(
 pub fn select_fields(slot: Slot, payload: PayloadRecord) -> Option<Slice> {
     let size = payload.extension.search_field_size;
     (size > 0).then_some(Slice { slot, payload, range: 0..size })
-}
-
-/// Reads the stored pages of a group in slot order.
-pub fn list_stored_pages(
-    index: &dyn IndexRead,
-    group: &GroupKey,
-    record: &GroupRecord,
-) -> Result<Vec<StoredPage>> {
-    list_overlapping_pages(index, group, record, record.get_document_slots())
-}
-
-/// Adds the sizes of up to `limit` stored pages after `cursor` to `bytes_by_pack`, and advances `cursor`.
-/// It is `None` after the last page of the shard.
-pub fn count_archived_page_bytes(
-    index: &dyn IndexRead,
-    cursor: &mut Option<bytes::Bytes>,
-    limit: usize,
-    bytes_by_pack: &mut BTreeMap<PackId, u64>,
-) -> Result<()> {
-    let rows = RowRange::of_table(Table::SearchPages)
-        .starting_after(cursor.take().as_ref().map(Key::from));
-    for (row_index, row) in rows.scan(index).take(limit).enumerate() {
-        let (key, value) = row?;
-        let (group, page) =
-            (KeyReader::new(&key).read_group()?, codec::decode::<StoredPage>(&value)?);
-        // The rows of a deleted group are collected one table after the other.
-        let locations =
-            query::get_payload(index, &group, page.slot)?.map(|payload| payload.locations);
-        for pack in locations.iter().flatten().filter_map(|location| location.pack()) {
-            *bytes_by_pack.entry(pack).or_default() += u64::from(page.size);
-        }
-        *cursor = (row_index + 1 == limit).then_some(key);
-    }
-    Ok(())
 }
 
 /// Whether the group has an object that is neither a document nor a tag. Hidden objects count.
@@ -328,26 +262,6 @@ pub fn has_other_objects(
 /// shard; empty if there is none.
 pub fn find_next_shard_cursor(index: &dyn IndexRead, prefix: &[u8]) -> Result<String> {
     Ok(split::find_next_shard_cursor(&query::get_shard(index)?.range, prefix))
-}
-
-fn encode_page(group: &GroupKey, end: Slot) -> Key {
-    let prefix = keys::encode_group(Table::SearchPages, group);
-    prefix.with_integer(end.version).with_integer(end.ordinal.into())
-}
-
-fn list_overlapping_pages(
-    index: &dyn IndexRead,
-    group: &GroupKey,
-    record: &GroupRecord,
-    slots: Range<Slot>,
-) -> Result<Vec<StoredPage>> {
-    if record.get_search_state().paged_count == 0 {
-        return Ok(Vec::new());
-    }
-    let rows = keys::encode_group(Table::SearchPages, group).into_prefix_range();
-    let rows = rows.starting_after(Some(encode_page(group, slots.start))).scan(index);
-    let pages = rows.map(|row| Ok(codec::decode::<StoredPage>(&row?.1)?));
-    pages.take_while(|page| !matches!(page, Ok(page) if page.slots.start >= slots.end)).collect()
 }
 
 impl Writer<'_> {
@@ -404,15 +318,21 @@ impl Writer<'_> {
         }))
     }
 
-    /// Subtracts the document in `slot` from `record`, and removes its page.
+    /// Subtracts the document in `slot` from `record` and from its page. `is_hidden` means that an earlier
+    /// commit has deleted it.
     pub(crate) fn remove_document(
         &mut self,
         group: &GroupKey,
         record: &mut GroupRecord,
         slot: Slot,
         shape: DocumentShape,
+        is_hidden: bool,
     ) -> Result<()> {
-        self.remove_pages(group, record, slot..slot.get_successor())?;
+        // An erasure pass waits for the collection of hidden objects after it has replaced the pages.
+        match is_hidden || !self.keeps_removed_rows() {
+            true => self.remove_pages(group, record, slot..slot.get_successor())?,
+            false => self.remove_page_row(group, record, slot)?,
+        }
         let state = record.extension.search.get_or_insert_default();
         state.document_count.decrease(1)?;
         if shape.dimension_count > 0 {
@@ -425,96 +345,9 @@ impl Writer<'_> {
             state.recent_removals.remove(0);
         }
         state.recent_removals.push((slot.version, slot.ordinal));
-        Ok(())
-    }
-
-    fn remove_pages(
-        &mut self,
-        group: &GroupKey,
-        record: &mut GroupRecord,
-        slots: Range<Slot>,
-    ) -> Result<()> {
-        for page in list_overlapping_pages(&self.rows, group, record, slots)? {
-            let key = keys::encode_payload(group, page.slot);
-            let payload = rows::get_referenced_payload(&self.rows, &key)?;
-            self.remove_payload(&key, &payload)?;
-            record.subtract_totals(payload.get_totals())?;
-            let state = record.extension.search.get_or_insert_default();
-            state.paged_count.decrease(page.document_count.into())?;
-            self.delete(&encode_page(group, page.slots.end));
+        if is_hidden {
+            self.mark_removals_erasable(record);
         }
-        Ok(())
-    }
-
-    /// Removes the pages whose payloads are in `slots`, and skips the absent ones.
-    pub(crate) fn drop_search_pages(&mut self, group: &GroupKey, slots: &[Slot]) -> Result<()> {
-        let Some(mut record) = self.get_group(group)? else { return Ok(()) };
-        let indexed = record.get_index_entries();
-        for page in list_stored_pages(&self.rows, group, &record)? {
-            if slots.contains(&page.slot) {
-                self.remove_pages(group, &mut record, page.slots)?;
-                record.extension.search.get_or_insert_default().change_count += 1;
-            }
-        }
-        self.put_group(group, &record, indexed);
-        Ok(())
-    }
-
-    /// Has no effect after a removal, or before cluster version 7 in the archive. It skips a page whose
-    /// segments take no new reference.
-    pub(crate) fn store_search_pages(&mut self, write: PageWrite) -> Result<()> {
-        let PageWrite { group, created_version, removal_count, pages, time } = write;
-        let accepts_archived_group =
-            self.extension.cluster_version.supports(Feature::SEARCH_PAGE_FORMAT_4);
-        let is_unchanged = |record: &GroupRecord| {
-            record.created_version == created_version
-                && record.get_search_state().removal_count == removal_count
-                && (accepts_archived_group || record.placement.tier == DurableTier::Nvme)
-        };
-        let Some(mut record) = self.get_group(&group)?.filter(is_unchanged) else { return Ok(()) };
-        let (indexed, position) = (record.get_index_entries(), record.get_search_position());
-        pages.into_iter().try_for_each(|page| self.store_page(&group, &mut record, page))?;
-        if record.get_search_position() != position {
-            // A running migration has not seen the new payloads, so it is fenced and planned again.
-            record.placement.epoch = Epoch(self.advance_counter());
-            record.placement.due_time = record.placement.due_time.min(time);
-            self.put_group(&group, &record, indexed);
-        }
-        Ok(())
-    }
-
-    fn store_page(
-        &mut self,
-        group: &GroupKey,
-        record: &mut GroupRecord,
-        page: NewPage,
-    ) -> Result<()> {
-        let NewPage { first_slot, last_slot, document_count, payload } = page;
-        let NewPayload { id, size, checksum, locations, .. } = payload;
-        let is_valid = (record.get_document_slots().start..=last_slot).contains(&first_slot)
-            && (1..=MAX_PAYLOAD_BYTES).contains(&(size as usize))
-            && document_count > 0
-            && self.can_reference_copies(&locations)?;
-        let last = query::get_payload(&self.rows, group, last_slot)?;
-        let Some(last) = last.filter(|last| is_valid && last.extension.search_field_size > 0)
-        else {
-            return Ok(());
-        };
-        let slots = first_slot..last_slot.get_successor();
-        self.remove_pages(group, record, slots.clone())?;
-
-        // The page ages like its last document.
-        let PayloadExtension { access_time, ignored_load_time, .. } = *last.extension;
-        let extension =
-            PayloadExtension { access_time, ignored_load_time, ..Default::default() }.into();
-        let mut payload = PayloadRecord { id, size, checksum, locations, extension, ..last };
-        let slot = record.allocate_sibling_slot(last_slot);
-        record.track_restored_payload(slot, &mut payload);
-        self.add_payload(group, record, slot, &payload)?;
-        self.put(&encode_page(group, slots.end), &StoredPage { slots, document_count, slot, size });
-        let state = record.extension.search.get_or_insert_default();
-        state.paged_count += u64::from(document_count);
-        state.change_count += 1;
         Ok(())
     }
 }

@@ -195,6 +195,7 @@ fn read_contents(
     for page in list_stored_pages(index, group, record)? {
         let payload = rows::get_referenced_payload(index, &keys::encode_payload(group, page.slot))?;
         contents.search.paged_count += u64::from(page.document_count);
+        contents.search.removed_row_count += u64::from(page.removals.count);
         contents.payloads.insert(page.slot, payload);
     }
     Ok(contents)
@@ -215,6 +216,18 @@ fn verify_documents(
     for (slots, stored) in ranges.chain([(record.get_document_slots(), state.document_count)]) {
         let count = scan_documents(index, group, slots.clone()).count() as u64;
         check_equal(format_args!("the document count of {slots:?} in {group:?}"), stored, count)?;
+    }
+    for page in &pages {
+        let mut slots = page.list_removed_slots()?;
+        slots.dedup();
+        let is_removed = |slot: &Slot| {
+            page.slots.contains(slot)
+                && scan_documents(index, group, *slot..slot.get_successor()).next().is_none()
+        };
+        check(
+            slots.len() == page.removals.count as usize && slots.iter().all(is_removed),
+            format_args!("{page:?} of {group:?} has the wrong removed slots {slots:?}"),
+        )?;
     }
     Ok(pages.len() as u64)
 }

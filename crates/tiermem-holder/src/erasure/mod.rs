@@ -17,6 +17,7 @@ mod former_shards;
 mod live_bytes;
 mod metadata;
 mod replicas;
+mod search_pages;
 mod segments;
 mod trims;
 
@@ -47,6 +48,7 @@ pub use exports::ExportLease;
 pub use live_bytes::LiveBytes;
 pub use metadata::wait_for_index_purge;
 pub use replicas::load_hashes;
+pub use search_pages::EraseRemovedRows;
 pub use segments::{CompactForErasure, request_compaction};
 pub use trims::{RewriteTrimmedPayloads, rewrite_trimmed_payloads};
 

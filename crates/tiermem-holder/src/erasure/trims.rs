@@ -13,6 +13,7 @@ use tiermem_storage::index::Keyspace;
 use tiermem_transport::PeerCall;
 use tokio::time::Instant;
 
+use super::search_pages::{self, EraseRemovedRows};
 use crate::store::PayloadStore;
 
 const PAGE_LENGTH: usize = 256;
@@ -29,16 +30,19 @@ impl PeerCall for RewriteTrimmedPayloads {
     type Reply = ();
 }
 
-/// Succeeds once no live payload has a record that is trimmed in the shard `snapshots`. Returns
-/// whether they had such a payload. It fails once its failed calls have taken `failure_budget`.
+/// Succeeds once no live payload has a record that is trimmed in the shard `snapshots`, or an index row of
+/// an object that is deleted there. Returns whether they had such a payload.
+/// It fails once its failed calls have taken `failure_budget`.
 pub async fn rewrite_trimmed_payloads(
     store: &PayloadStore,
     snapshots: Vec<Keyspace>,
     mut failure_budget: Duration,
 ) -> Result<bool> {
-    let (mut local_lists, mut cold_lists) = (Vec::new(), Vec::new());
+    let (mut local_lists, mut cold_lists, mut page_lists) = (Vec::new(), Vec::new(), Vec::new());
     for rows in snapshots {
-        let [local_traces, cold_traces] = list_traces(store, &rows).await?;
+        let mut page_calls = Vec::new();
+        let [local_traces, cold_traces] = list_traces(store, &rows, &mut page_calls).await?;
+        page_lists.push(page_calls);
         local_lists.extend((!local_traces.is_empty()).then_some(local_traces));
         cold_lists.extend((!cold_traces.is_empty()).then_some(cold_traces));
     }
@@ -68,9 +72,11 @@ pub async fn rewrite_trimmed_payloads(
             }
         }
     }
-    result.map_err(|error| {
+    let had_pages = search_pages::erase_removed_rows(store, page_lists).await;
+    let had_traces = result.map_err(|error| {
         Error::unavailable(format!("cannot rewrite a payload with trimmed records: {error}"))
-    })
+    })?;
+    Ok(had_pages? || had_traces)
 }
 
 /// With a fixed order, items that always fail would end each attempt before the later ones.
@@ -80,8 +86,13 @@ fn rotate_randomly<T>(store: &PayloadStore, items: &mut [T]) {
     }
 }
 
-/// Lists the traces whose trimmed payload has a local copy, and those whose payload is cold.
-async fn list_traces(store: &PayloadStore, rows: &Keyspace) -> Result<[Vec<TraceAddress>; 2]> {
+/// Lists the traces whose trimmed payload has a local copy, and those whose payload is cold. The same scan
+/// adds the groups whose index pages need erasure to `page_calls`.
+async fn list_traces(
+    store: &PayloadStore,
+    rows: &Keyspace,
+    page_calls: &mut Vec<EraseRemovedRows>,
+) -> Result<[Vec<TraceAddress>; 2]> {
     let (mut traces, mut last_group) = ([Vec::new(), Vec::new()], None);
     let pace_step = async || {
         store.segments.scheduler().acquire_cpu_step().await;
@@ -91,6 +102,9 @@ async fn list_traces(store: &PayloadStore, rows: &Keyspace) -> Result<[Vec<Trace
         let groups = query::list_group_records(rows, last_group.as_ref(), PAGE_LENGTH);
         let mut groups = store.member.check_index(groups)?;
         last_group = groups.get(PAGE_LENGTH - 1).map(|(group, _)| group.clone());
+        for group in &groups {
+            page_calls.extend(search_pages::plan_call(store, rows, group)?);
+        }
         groups.retain(|(_, record)| record.may_have_trimmed_payloads());
         for (group, record) in groups {
             let mut cursor = None;

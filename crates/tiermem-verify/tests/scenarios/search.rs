@@ -1,5 +1,6 @@
 //! Searches beside the writes, migrations, backups and erasure of their index pages.
 
+mod removed_rows;
 mod resources;
 mod stored_pages;
 mod write_times;
@@ -15,7 +16,7 @@ use tiermem_verify::workload::Store;
 
 use crate::erasure::{find_bytes, poll_erasure, wait_for_erasure};
 use crate::fixture::{
-    Scenario, run_script, run_script_once, run_script_with_options, sleep_seconds,
+    Scenario, run_script, run_script_once, run_script_with_options, sleep_seconds, wait_until,
 };
 
 const NAMESPACE: &str = "search";
@@ -197,7 +198,9 @@ fn page_of_an_object_that_is_deleted_during_its_write_is_refused_and_erased() ->
         drop(hit);
         wait_for_erasure(scenario).await?;
         let kinds = find_bytes(scenario, b"secret99x").await?;
-        ensure!(kinds.is_empty() && count_pages(scenario) == 0, "the page remains in {kinds:?}");
+        ensure!(kinds.is_empty(), "the page remains in {kinds:?}");
+        wait_until("the page is built again", 10, async || count_pages(scenario) == 1).await?;
+        ensure!(find_bytes(scenario, b"secret99x").await?.is_empty(), "the new page has the row");
         check_search(&*scenario.client, &model, 100).await.map(drop)
     })
 }

@@ -8,7 +8,6 @@ use tiermem_proto::ErrorKind;
 use tiermem_proto::limits::MAX_READ_PLAN_BYTES;
 
 use super::*;
-use crate::fixture::wait_until;
 
 fn get_status(scenario: &Scenario, resource: Resource) -> Result<QueueStatus> {
     Ok(scenario.get_service(scenario.find_leader()?)?.get_admission()?.get_status(resource))

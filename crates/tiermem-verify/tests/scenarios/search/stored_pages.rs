@@ -15,7 +15,6 @@ use tiermem_storage::pack::format_pack_path;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 
 use super::*;
-use crate::fixture::wait_until;
 
 fn list_pages(scenario: &Scenario) -> Vec<PayloadRecord> {
     let payloads = scenario.cluster.list_live_payloads().into_iter().map(|(_, payload)| payload);

@@ -112,7 +112,8 @@ impl GroupCache {
             old.spans.iter().map(|span| span.id).filter(|id| ids.binary_search(id).is_err());
         node.store.dram.remove_payloads(group, &Vec::from_iter(obsolete));
         if let Some(time) = self.get_insertion_time(reader) {
-            let bytes = CACHE_BYTES + SPAN_BYTES * ids.len() as u64;
+            let span_bytes = layout.spans.iter().map(|span| SPAN_BYTES + span.measure_slots());
+            let bytes = CACHE_BYTES + span_bytes.sum::<u64>();
             node.store.dram.set_attachment(group, self.clone(), bytes, time);
         }
         Ok(layout.clone())

@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tiermem_admission::{FlowId, Resource};
 use tiermem_holder::{Pin, get_copy_count, is_only_in_archive};
@@ -18,8 +17,10 @@ use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 use tiermem_proto::{GroupKey, Result};
 use tiermem_replica::Shard;
-use tiermem_search::{PageBuilder, PageFormat, PagePlan, plan_stored_page};
-use tiermem_shard::search::{NewPage, PageWrite, StoredPage, list_stored_pages};
+use tiermem_search::{
+    MAX_ROW_COUNT, PageBuilder, PageFormat, PagePlan, is_sparse, plan_stored_page,
+};
+use tiermem_shard::search::{NewPage, PageWrite, SearchState};
 use tiermem_shard::{Command, DurableTier, GroupRecord, NewPayload, Slot, query};
 use tiermem_storage::Payload;
 use tiermem_storage::index::Keyspace;
@@ -35,19 +36,30 @@ use crate::quota::CommitQuota;
 const MIN_UNPAGED_COUNT: u64 = 64;
 /// The time for which new documents are collected.
 const WRITE_DELAY: Duration = Duration::from_secs(2);
-/// The same in a group with removals, each of which drops a page. It bounds their write amplification.
+/// The same in a group with removals at cluster version 7, where each drops a page.
 const REWRITE_DELAY: Duration = Duration::from_secs(300);
 const EAGER_DELAY: Duration = Duration::from_millis(50);
 /// The most pages that are built for one entry. An erasure waits for them.
-const ENTRY_PAGE_COUNT: usize = 16;
+pub(super) const ENTRY_PAGE_COUNT: usize = 16;
 const MIGRATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_SCHEDULED_COUNT: usize = 1 << 16;
 const CONCURRENT_GROUP_COUNT: usize = 4;
-/// The pages of one group whose documents are read from the archive at a time.
-const CONCURRENT_REBUILD_COUNT: usize = 4;
 
 /// An encoded page, and the slots of its documents, of which there is at least one.
-type BuiltPage = (Bytes, Vec<Slot>);
+pub(super) type BuiltPage = (Bytes, Vec<Slot>);
+
+/// Whether `pages` fill one entry. After a removal, each replica looks up all their rows.
+pub(super) fn is_entry_full(pages: &[BuiltPage]) -> bool {
+    pages.len() >= ENTRY_PAGE_COUNT
+        || pages.iter().map(|(_, slots)| slots.len()).sum::<usize>() >= MAX_ROW_COUNT
+}
+
+/// The state of a group from which pages are built.
+pub(super) struct PageSource {
+    pub record: GroupRecord,
+    /// Whether the shard had [`Feature::REMOVED_PAGE_ROWS`], so that it has marked all later deletions.
+    keeps_removed_rows: bool,
+}
 
 /// Schedules and writes the pages of the groups that a node leads.
 pub struct PageWriter {
@@ -58,7 +70,9 @@ pub struct PageWriter {
     archived_pages: Mutex<BTreeMap<GroupKey, BTreeSet<Slot>>>,
     running: Semaphore,
     /// Separate from `running`, so that a slow archive does not delay the pages of other groups.
-    rebuilding: Semaphore,
+    pub(super) rebuilding: Semaphore,
+    /// The erasure passes of all members ask for the same replacements.
+    pub(super) erasing: Semaphore,
     is_eager: AtomicBool,
 }
 
@@ -71,6 +85,7 @@ impl Default for PageWriter {
             archived_pages,
             running: Semaphore::new(CONCURRENT_GROUP_COUNT),
             rebuilding: Semaphore::new(1),
+            erasing: Semaphore::new(1),
             is_eager,
         }
     }
@@ -82,16 +97,30 @@ impl PageWriter {
         self.is_eager.store(true, Ordering::Relaxed);
     }
 
+    /// The number of documents or removed rows that are worth an entry.
+    fn get_min_row_count(&self) -> u64 {
+        if self.is_eager.load(Ordering::Relaxed) { 1 } else { MIN_UNPAGED_COUNT }
+    }
+
+    fn needs_new_pages(&self, state: &SearchState) -> bool {
+        state.document_count >= state.paged_count + self.get_min_row_count()
+    }
+
     /// The delay of the next pages of the group with `record`; `None` if it needs none.
-    fn compute_delay(&self, record: &GroupRecord) -> Option<Duration> {
+    fn compute_delay(&self, node: &Node, record: &GroupRecord) -> Option<Duration> {
         let state = record.get_search_state();
-        let (min_count, delay) = match state.removal_count {
-            _ if self.is_eager.load(Ordering::Relaxed) => (1, EAGER_DELAY),
-            0 => (MIN_UNPAGED_COUNT, WRITE_DELAY),
-            _ => (MIN_UNPAGED_COUNT, REWRITE_DELAY),
-        };
-        let is_needed = state.document_count >= state.paged_count + min_count;
-        (is_needed && record.placement.tier == DurableTier::Nvme).then_some(delay)
+        let has_sparse_pages = state.removed_row_count >= self.get_min_row_count()
+            && is_sparse(state.paged_count, state.removed_row_count);
+        let is_needed = self.needs_new_pages(state) || has_sparse_pages;
+        let keeps_removed_rows =
+            || node.member.get_map().extension.cluster_version.supports(Feature::REMOVED_PAGE_ROWS);
+        (is_needed && record.placement.tier == DurableTier::Nvme).then(|| {
+            match state.removal_count {
+                _ if self.is_eager.load(Ordering::Relaxed) => EAGER_DELAY,
+                1.. if !keeps_removed_rows() => REWRITE_DELAY,
+                _ => WRITE_DELAY,
+            }
+        })
     }
 
     /// Must follow each commit that has search fields or deletions.
@@ -102,7 +131,7 @@ impl PageWriter {
     }
 
     pub(super) fn schedule_group(&self, node: &Arc<Node>, group: &GroupKey, record: &GroupRecord) {
-        let Some(delay) = self.compute_delay(record) else { return };
+        let Some(delay) = self.compute_delay(node, record) else { return };
         let mut scheduled = self.scheduled.lock();
         if scheduled.len() < MAX_SCHEDULED_COUNT && scheduled.insert(group.clone()) {
             let (tasks, node, group) = (&node.member.tasks, node.clone(), group.clone());
@@ -176,22 +205,34 @@ fn select_flow(group: &GroupKey) -> FlowId {
 
 /// Returns the version that the group had at the start.
 async fn write_group(node: &Arc<Node>, group: &GroupKey) -> Result<(Reader, Option<u64>)> {
-    let shard = node.replicas.find_led_shard(group)?;
-    let flow = select_flow(group);
-    let reader = Reader { node: node.clone(), shard, group: group.clone(), touch_time: None, flow };
-    let version = reader.read_current_state()?.map(|(_, record)| record.version);
-    let mut cursor = Some(Slot::default());
+    let reader = Reader::create_for_pages(node, node.replicas.find_led_shard(group)?, group);
+    let Some((_, PageSource { record, .. })) = reader.read_current_state()? else {
+        return Ok((reader, None));
+    };
+    let mut cursor =
+        node.page_writer.needs_new_pages(record.get_search_state()).then(Slot::default);
     while cursor.is_some() {
-        reader.wait_for_migration().await?;
-        let _permit = node.page_writer.running.acquire().await;
-        // Erasure waits for the attempt, so it finds the copies of pages that the shard refuses.
-        let _attempt = node.migrator.get_leadership(&reader.shard)?.begin_payload_write().await?;
+        let _entry = reader.begin_entry().await?;
         reader.write_pages(&mut cursor).await?;
     }
-    Ok((reader, version))
+    reader.replace_sparse_pages().await?;
+    Ok((reader, Some(record.version)))
 }
 
 impl Reader {
+    pub(super) fn create_for_pages(node: &Arc<Node>, shard: Arc<Shard>, group: &GroupKey) -> Self {
+        let flow = select_flow(group);
+        Self { node: node.clone(), shard, group: group.clone(), touch_time: None, flow }
+    }
+
+    /// Waits until the pages of one entry may be built. The result must be kept until they are stored.
+    pub(super) async fn begin_entry(&self) -> Result<impl Send> {
+        self.wait_for_migration().await?;
+        let permit = self.node.page_writer.running.acquire().await;
+        // Erasure waits for the attempt, so it finds the copies of pages that the shard refuses.
+        Ok((permit, self.node.migrator.get_leadership(&self.shard)?.begin_payload_write().await?))
+    }
+
     /// The newest format that the shard may store.
     pub(super) fn select_page_format(&self) -> PageFormat {
         match self.node.member.check_index(self.shard.get_cluster_version()) {
@@ -205,22 +246,24 @@ impl Reader {
         Ok(self.node.migrator.get_leadership(&self.shard)?.is_migrating(&self.group))
     }
 
-    async fn wait_for_migration(&self) -> Result<()> {
+    pub(super) async fn wait_for_migration(&self) -> Result<()> {
         while self.is_migrating()? {
             tokio::time::sleep(MIGRATION_POLL_INTERVAL).await;
         }
         Ok(())
     }
 
-    fn read_current_state(&self) -> Result<Option<(Keyspace, GroupRecord)>> {
+    pub(super) fn read_current_state(&self) -> Result<Option<(Keyspace, PageSource)>> {
         let rows = self.shard.take_snapshot().rows;
         let record = self.node.member.check_index(query::get_group(&rows, &self.group))?;
-        Ok(record.map(|record| (rows, record)))
+        let extension = self.node.member.check_index(query::get_shard_extension(&rows))?;
+        let keeps_removed_rows = extension.cluster_version.supports(Feature::REMOVED_PAGE_ROWS);
+        Ok(record.map(|record| (rows, PageSource { record, keeps_removed_rows })))
     }
 
     /// A commit during the write could not schedule the group.
     fn schedule_if_changed(&self, version: Option<u64>) {
-        if let Ok(Some((_, record))) = self.read_current_state()
+        if let Ok(Some((_, PageSource { record, .. }))) = self.read_current_state()
             && Some(record.version) != version
         {
             self.node.page_writer.schedule_group(&self.node, &self.group, &record);
@@ -230,85 +273,35 @@ impl Reader {
     /// Proposes the pages of one entry, and advances `cursor`, which is `None` at the end.
     async fn write_pages(&self, cursor: &mut Option<Slot>) -> Result<()> {
         let is_on_nvme =
-            |(_, record): &(_, GroupRecord)| record.placement.tier == DurableTier::Nvme;
-        let Some((rows, record)) = self.read_current_state()?.filter(is_on_nvme) else {
+            |(_, source): &(_, PageSource)| source.record.placement.tier == DurableTier::Nvme;
+        let Some((rows, source)) = self.read_current_state()?.filter(is_on_nvme) else {
             *cursor = None;
             return Ok(());
         };
         let (initial_cursor, mut pages) = (*cursor, Vec::new());
         for _ in 0..ENTRY_PAGE_COUNT {
-            let Some(start) = *cursor else { break };
+            let Some(start) = cursor.filter(|_| !is_entry_full(&pages)) else { break };
             let (data, slots);
-            (data, slots, *cursor) = self.build_page(&rows, &record, start).await?;
+            (data, slots, *cursor) = self.build_page(&rows, &source.record, start).await?;
             pages.extend((!slots.is_empty()).then_some((data, slots)));
         }
         drop(rows);
-        if !self.store_pages(&record, pages).await? {
+        if !self.store_pages(&source, pages).await? {
             *cursor = initial_cursor;
         }
         Ok(())
     }
 
-    /// Builds the stored pages in `slots` again from their documents, and stores them in one entry.
-    async fn replace_archived_pages(&self, slots: Vec<Slot>) -> Result<()> {
-        let Self { node, shard, group, .. } = self;
-        let _permit = node.page_writer.rebuilding.acquire().await;
-        let Some((rows, record)) = self.read_current_state()? else { return Ok(()) };
-        let mut old_pages = node.member.check_index(list_stored_pages(&rows, group, &record))?;
-        old_pages.retain(|page| slots.contains(&page.slot));
-        if let Some(quota) = CommitQuota::find(node, &group.decode_names()[0]) {
-            quota.check_space(node, old_pages.iter().map(|page| u64::from(page.size)).sum())?;
-        }
-        let builds = old_pages.into_iter().map(|page| self.rebuild_page(&rows, &record, page));
-        let builds = stream::iter(Vec::from_iter(builds)).buffered(CONCURRENT_REBUILD_COUNT);
-        let pages = builds.try_concat().await?;
-        drop(rows);
-        let get_removal_position = |record: &GroupRecord| {
-            (record.created_version, record.get_search_state().removal_count)
-        };
-        loop {
-            self.wait_for_migration().await?;
-            // An erasure does not wait for the reads above, so no copy may follow a removal during them.
-            let _attempt = node.migrator.get_leadership(shard)?.begin_payload_write().await?;
-            let position = self.read_current_state()?.map(|(_, now)| get_removal_position(&now));
-            if position != Some(get_removal_position(&record))
-                || self.store_pages(&record, pages.clone()).await?
-            {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Returns pages for the documents of `page`, except for those that are too large for any.
-    async fn rebuild_page(
+    /// Proposes `built_pages`, which stem from `source`. Returns `false` if a migration prevents that.
+    pub(super) async fn store_pages(
         &self,
-        rows: &Keyspace,
-        record: &GroupRecord,
-        page: StoredPage,
-    ) -> Result<Vec<BuiltPage>> {
-        let (reader, step_rows) = (self.clone(), rows.clone());
-        let list = move || reader.list_documents(&step_rows, page.slots);
-        let slices = run_step(&self.node, self.flow, list).await?;
-        let mut documents = self.fetch_documents(rows, record, slices).await?.unwrap_or_default();
-        let format = self.select_page_format();
-        let build = move || {
-            let mut pages = Vec::new();
-            while !documents.is_empty() {
-                let (data, count) =
-                    PageBuilder::new(&documents, format)?.build_prefix(MAX_PAYLOAD_BYTES);
-                let slots = Vec::from_iter(documents.drain(..count.max(1)).map(|(slot, _)| slot));
-                pages.extend((count > 0).then_some((data, slots)));
-            }
-            Ok(pages)
-        };
-        run_step(&self.node, self.flow, build).await
-    }
-
-    /// Proposes `built_pages`, which stem from `record`. Returns `false` if a migration prevents that.
-    async fn store_pages(&self, record: &GroupRecord, built_pages: Vec<BuiltPage>) -> Result<bool> {
+        source: &PageSource,
+        built_pages: Vec<BuiltPage>,
+    ) -> Result<bool> {
         let Self { node, shard, group, .. } = self;
         let quota = CommitQuota::find(node, &group.decode_names()[0]);
         let (pin, mut pages, mut bytes) = (Pin::new(&node.store, []), Vec::new(), 0);
+        let (PageSource { record, keeps_removed_rows }, mut row_slots) = (source, Vec::new());
         for (data, slots) in built_pages {
             let (first_slot, last_slot) = (slots[0], slots[slots.len() - 1]);
             bytes += data.len() as u64;
@@ -321,6 +314,7 @@ impl Reader {
                 document_count: slots.len() as u32,
                 payload,
             });
+            row_slots.push(slots);
         }
         if pages.is_empty() {
             return Ok(true);
@@ -329,13 +323,17 @@ impl Reader {
         if self.is_migrating()? {
             return Ok(false);
         }
-        let command = Command::StoreSearchPages(PageWrite {
+        let write = PageWrite {
             group: group.clone(),
             created_version: record.created_version,
             removal_count: record.get_search_state().removal_count,
             pages,
             time: node.member.get_aging_time(),
-        });
+        };
+        let command = match keeps_removed_rows {
+            true => Command::ReplaceSearchPages { write, row_slots },
+            false => Command::StoreSearchPages(write),
+        };
         match quota {
             Some(quota) => {
                 quota.count_commit(node, shard, (group, bytes), shard.propose(&command)).await
