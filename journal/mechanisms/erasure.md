@@ -33,8 +33,8 @@ A restored cluster counts the writes that it has not restored as deleted, so the
 the writes that `declare-lost --accept-data-loss` has dropped.
 
 A slow upload or download holds a file with deleted data for at most 10 minutes, or an eighth of the deadline. The upload
-then fails without effect, and the download resumes unless its object has changed. A backlog of uploads delays the
-rewrites for at most an eighth of the deadline. The export of a group with deleted or trimmed data fails
+then fails without effect, and the download resumes unless its object has changed.
+The export of a group with deleted or trimmed data fails
 once it has delayed a pass for an eighth of the deadline. Any other export moves its remaining rows to an unnamed file in the
 data directory, and continues. It holds files as a download does, so it fails if it then needs an overwritten value in an erased file.
 

@@ -8,4 +8,8 @@ These are the rules behind [the keys of `[scheduler]`](../../docs/reference/conf
 
 ## The rate
 
-Background bytes each second on one disk, with charges for CPU work. Uploads, file deletion and index changes each follow the same rate with their own budget; an uploaded object counts as 128 KiB of index changes, or twice that in a group with 1,024 payloads or more. At least 1 MB. The default demotes about 160 MB/s or 1,700 objects/s. Higher finishes sooner and raises recall p99.
+Background bytes each second on one disk, with charges for CPU work. Uploads, file deletion, the index changes of compaction and all other index changes each follow the same rate with their own budget. A log entry is [charged](../design/background-charges.md) for itself, for each group and for each payload row. At least 1 MB. Higher finishes sooner and raises recall p99.
+
+## The reserve of compaction
+
+Each byte of a foreground write earns compaction two bytes of credit, up to 128 MiB. While uploads run, its disk requests and steps spend that credit at up to the floor of the rate, beside the shared queue. Without credit, they rank below uploads.

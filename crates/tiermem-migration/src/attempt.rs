@@ -249,7 +249,7 @@ impl AttemptRunner {
                         delete_vacated_segments(&self.engine.migrator, &self.engine.shard, &entry)
                             .await;
                     }
-                    let change_count = entry.groups.iter().map(|group| group.changes.len()).sum();
+                    let entry_size = (&entry).into();
                     reach_step("before", step).await;
                     match self.propose_entry(Command::Relocate(entry)).await? {
                         Outcome::Relocated(results) => attempt.record_relocation(results),
@@ -260,7 +260,7 @@ impl AttemptRunner {
                         }
                     }
                     reach_step("after", step).await;
-                    self.engine.pace_entry(purpose, change_count).await;
+                    self.engine.pace_entry(purpose, entry_size).await;
                 }
                 Action::Yield => self.engine.pace_step(purpose).await,
                 Action::Finish => break,

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +13,6 @@ use tiermem_shard::query;
 use tokio::time::Instant;
 
 use crate::attempt::{AttemptRunner, BatchResult};
-use crate::due::Demoter;
 use crate::engine::{Engine, STEP_GROUP_COUNT, TICK};
 use crate::job_limits::MAINTENANCE_CONCURRENCY;
 use crate::queue::GroupQueue;
@@ -27,29 +25,18 @@ const MOVE_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Compactor {
     engine: Arc<Engine>,
     attempt_runner: Arc<AttemptRunner>,
-    demoter: Arc<Demoter>,
     repairer: Arc<Repairer>,
     /// The time since which each segment compaction has found a running move of a replica.
     move_wait_start_time: Mutex<Option<Instant>>,
-    /// The time since which each segment compaction has found a backlog of uploads.
-    backlog_wait_start_time: Mutex<Option<Instant>>,
 }
 
 impl Compactor {
     pub fn new(
         engine: Arc<Engine>,
         attempt_runner: Arc<AttemptRunner>,
-        demoter: Arc<Demoter>,
         repairer: Arc<Repairer>,
     ) -> Self {
-        Self {
-            move_wait_start_time: Default::default(),
-            backlog_wait_start_time: Default::default(),
-            engine,
-            attempt_runner,
-            demoter,
-            repairer,
-        }
+        Self { move_wait_start_time: Default::default(), engine, attempt_runner, repairer }
     }
 
     pub(crate) async fn compact_queued_segments(&self) -> Result<TaskReport> {
@@ -94,22 +81,12 @@ impl Compactor {
         Ok(TaskReport::DONE)
     }
 
-    /// The move of a replica would fence a compaction, and copy the same payloads again. A cooling wave is
-    /// about to drop many of the copies that it would rewrite. Erasure needs a timeout for both waits.
+    /// The move of a replica would fence a compaction, and copy the same payloads again.
     fn should_defer_compaction(&self) -> bool {
-        let continue_wait = |start_time: &Mutex<Option<Instant>>, has_cause: bool, timeout| {
-            let mut start_time = start_time.lock();
-            *start_time = has_cause.then(|| start_time.unwrap_or_else(Instant::now));
-            start_time.is_some_and(|time| time.elapsed() < timeout)
-        };
-        let has_backlog = self.demoter.has_upload_backlog.load(Ordering::Relaxed)
-            && !self.engine.store.erasure.is_urgent();
-        let backlog_timeout = self.engine.member.policy.get_config().erasure.deadline / 8;
-        continue_wait(
-            &self.move_wait_start_time,
-            self.repairer.is_moving_copies(),
-            MOVE_WAIT_TIMEOUT,
-        ) | continue_wait(&self.backlog_wait_start_time, has_backlog, backlog_timeout)
+        let mut start_time = self.move_wait_start_time.lock();
+        *start_time =
+            self.repairer.is_moving_copies().then(|| start_time.unwrap_or_else(Instant::now));
+        start_time.is_some_and(|time| time.elapsed() < MOVE_WAIT_TIMEOUT)
     }
 
     /// Moves the copies of each group out of its files.

@@ -71,12 +71,8 @@ impl Components {
             Arc::new(TouchRecorder::new(engine.clone(), warm_copy_manager.clone()));
         let target_manager =
             Arc::new(TargetManager::new(engine.clone(), attempt_runner.clone(), promoter.clone()));
-        let compactor = Arc::new(Compactor::new(
-            engine.clone(),
-            attempt_runner.clone(),
-            demoter.clone(),
-            repairer.clone(),
-        ));
+        let compactor =
+            Arc::new(Compactor::new(engine.clone(), attempt_runner.clone(), repairer.clone()));
         let pack_collector = Arc::new(PackCollector::new(
             engine.clone(),
             compactor.clone(),

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -48,8 +48,6 @@ pub(crate) struct Demoter {
     undue_position: Mutex<(u64, AgingTime)>,
     /// How often [`Self::adopt_policy`] has changed the thresholds.
     policy_change_count: AtomicU64,
-    /// The placement loop is uploading more than one pack.
-    pub has_upload_backlog: AtomicBool,
 }
 
 impl Demoter {
@@ -58,7 +56,6 @@ impl Demoter {
             upload_batcher: Default::default(),
             undue_position: Default::default(),
             policy_change_count: Default::default(),
-            has_upload_backlog: Default::default(),
             engine,
             attempt_runner,
         }
@@ -76,9 +73,7 @@ impl Demoter {
             }
         }
         let start_time = Instant::now();
-        let is_complete = self.process_due_groups().await;
-        self.has_upload_backlog.store(false, Ordering::Relaxed);
-        let is_complete = is_complete?;
+        let is_complete = self.process_due_groups().await?;
         // An outage may end at any time, but a full archive stays full.
         let write_failure =
             self.engine.store.packs.get_health().get_failure(ArchiveOperation::Write);
@@ -147,8 +142,7 @@ impl Demoter {
     async fn scan_due_groups(&self, batches: mpsc::Sender<Vec<Job>>) -> Result<bool> {
         let pass_time = self.engine.member.get_aging_time();
         let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
-        let (mut collected_groups, mut job_bytes) = (BTreeSet::new(), 0);
-        let mut versions = BTreeMap::new();
+        let (mut collected_groups, mut versions) = (BTreeSet::new(), BTreeMap::new());
         loop {
             let rows = self.engine.shard.take_snapshot().rows;
             let page = query::list_due_groups(&rows, cursor.as_ref(), pass_time, PAGE_LENGTH);
@@ -165,9 +159,6 @@ impl Demoter {
             if cursor.is_none() || JOB_LIMITS.are_reached(&jobs) {
                 collected_groups.clear();
                 self.defer_small_uploads(&mut jobs).await?;
-                job_bytes += sum_estimated_bytes(&jobs);
-                let has_backlog = job_bytes > PACK_BYTES && !self.engine.upload_backoff.is_active();
-                self.has_upload_backlog.store(has_backlog, Ordering::Relaxed);
                 if sum_estimated_bytes(&jobs) > MIN_SORTED_BYTES {
                     jobs.sort_by_cached_key(|job| versions[&job.group]);
                 }

@@ -18,6 +18,7 @@ use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::Budget;
 
 use crate::attempt::Claims;
+use crate::charges::EntrySize;
 use crate::expiring_set::ExpiringSet;
 use crate::migrator::Migrator;
 use crate::queue::GroupQueue;
@@ -36,11 +37,6 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const PAGE_LENGTH: usize = 128;
 /// The groups that a paced task evaluates in one step.
 pub(crate) const STEP_GROUP_COUNT: usize = 8;
-/// The charge for the index work of one uploaded payload, on all replicas. The default
-/// `scheduler.rate` then permits 1,700 a second. See `journal/design/wave.md`.
-const UPLOAD_CHANGE_CHARGE_BYTES: u64 = 128 << 10;
-/// It is lower, because compaction must keep up with the commits that overwrite small payloads.
-const COMPACTION_CHANGE_CHARGE_BYTES: u64 = 16 << 10;
 /// A shard that has applied an entry within this time counts as busy.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
 /// Exceeds the first delays of a blocked repair, so that its retries reach every other member.
@@ -215,28 +211,29 @@ impl Engine {
     /// Ends a step of index work: lets other tasks run, and charges the step to the scheduler if
     /// only the cost of storage, a join or a drain depends on it.
     pub async fn pace_step(&self, purpose: Purpose) {
-        if matches!(
-            purpose,
-            Purpose::Demotion | Purpose::SegmentCompaction | Purpose::PackCompaction
-        ) || self.is_rebalancing(purpose)
-        {
-            self.store.segments.scheduler().acquire_cpu_step().await;
+        let scheduler = self.store.segments.scheduler();
+        match self.select_index_budget(purpose) {
+            Some(Budget::CompactionIndexChange) => scheduler.acquire_compaction_step().await,
+            Some(_) => scheduler.acquire_cpu_step().await,
+            None => {}
         }
         tokio::task::yield_now().await;
     }
 
-    /// As [`Self::pace_step`], after an entry that has changed the locations of `change_count`
-    /// payloads.
-    pub async fn pace_entry(&self, purpose: Purpose, change_count: usize) {
-        let charge_bytes = match purpose {
-            Purpose::Demotion | Purpose::PackCompaction => UPLOAD_CHANGE_CHARGE_BYTES,
-            Purpose::SegmentCompaction => COMPACTION_CHANGE_CHARGE_BYTES,
-            _ if self.is_rebalancing(purpose) => COMPACTION_CHANGE_CHARGE_BYTES,
-            _ => 0,
-        } * change_count as u64;
-        if charge_bytes > 0 {
-            self.store.segments.scheduler().acquire_budget(Budget::IndexChange, charge_bytes).await;
+    /// As [`Self::pace_step`], after an entry of `size`.
+    pub async fn pace_entry(&self, purpose: Purpose, size: EntrySize) {
+        if let Some(budget) = self.select_index_budget(purpose) {
+            let scheduler = self.store.segments.scheduler();
+            scheduler.acquire_budget(budget, size.compute_charge_bytes()).await;
         }
         self.pace_step(purpose).await;
+    }
+
+    fn select_index_budget(&self, purpose: Purpose) -> Option<Budget> {
+        match purpose {
+            Purpose::SegmentCompaction => Some(Budget::CompactionIndexChange),
+            Purpose::Demotion | Purpose::PackCompaction => Some(Budget::IndexChange),
+            _ => self.is_rebalancing(purpose).then_some(Budget::IndexChange),
+        }
     }
 }

@@ -35,6 +35,7 @@
 //! - A group is in at most one unfenced attempt, and an attempt fences only less urgent ones.
 
 mod attempt;
+mod charges;
 mod compaction;
 mod components;
 mod copy;

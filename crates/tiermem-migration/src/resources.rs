@@ -13,6 +13,7 @@ struct Totals {
     completed_count: u64,
     abandoned_count: u64,
     relocated_bytes: u64,
+    merged_count: u64,
     flow_bytes: BTreeMap<(Tier, Tier), u64>,
 }
 
@@ -38,6 +39,7 @@ impl Counters {
             abandoned: totals.abandoned_count,
             flows: flows.collect(),
             relocated_bytes: totals.relocated_bytes,
+            merged_payloads: totals.merged_count,
             replica_moves: 0,
             task_runs: migrator.reconciler.get_run_count(),
             upload_error: upload_error.map(|error| error.to_string()).unwrap_or_default(),

@@ -161,6 +161,7 @@ fn sum_migrations(nodes: &[NodeStatus]) -> MigrationStatus {
         total.completed += migrations.completed;
         total.abandoned += migrations.abandoned;
         total.replica_moves += migrations.replica_moves;
+        total.merged_payloads += migrations.merged_payloads;
         total.task_runs += migrations.task_runs;
         total.relocated_bytes += migrations.relocated_bytes;
         for flow in &migrations.flows {

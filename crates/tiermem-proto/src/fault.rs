@@ -81,6 +81,8 @@ pub enum Bug {
     PartDependentDigest,
     /// A read stream sends its payloads in the wrong order.
     ReorderedDownload,
+    /// A merge joins the payloads of a trace in the wrong order.
+    ReorderedMergeSources,
     /// A byte range starts at the start of its payload.
     IgnoredRangeOffset,
     /// The pipeline omits the data of a read without saying so.
@@ -151,7 +153,7 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 64] = [
+    pub const ALL: [(Self, &str); 65] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
@@ -186,6 +188,7 @@ impl Bug {
         (Self::ReorderedUpload, "reordered-upload"),
         (Self::PartDependentDigest, "part-dependent-digest"),
         (Self::ReorderedDownload, "reordered-download"),
+        (Self::ReorderedMergeSources, "reordered-merge-sources"),
         (Self::IgnoredRangeOffset, "ignored-range-offset"),
         (Self::UnmarkedDeferral, "unmarked-deferral"),
         (Self::LeakedCancelledCommit, "leaked-cancelled-commit"),

@@ -8,7 +8,9 @@
 //! - The rate never falls below a floor, and a waiting chunk gains priority with time, so all
 //!   background work finishes.
 //! - Without foreground load, no rate applies.
+//! - Uploads cannot take the budget that compaction needs to follow the foreground writes.
 
+mod compaction_reserve;
 mod congestion;
 mod controller;
 mod pacer;
@@ -28,6 +30,7 @@ use tiermem_config::{SchedulerConfig, SchedulerMode};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use compaction_reserve::CompactionReserve;
 pub use controller::LatencyClass;
 use controller::{Admission, RateController};
 use pacer::Pacer;
@@ -91,6 +94,10 @@ pub enum Budget {
     Upload,
     /// Freed blocks. They would otherwise delay the end of the demotion that frees them.
     Deletion,
+    /// The disk requests and steps of compaction that its reserve pays for.
+    ReservedCompaction,
+    /// As `IndexChange`, for the compaction of segments.
+    CompactionIndexChange,
     /// Changes of index rows, whose cost does not depend on the size of their payloads.
     IndexChange,
 }
@@ -118,6 +125,8 @@ pub struct Scheduler {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
+    /// False for work that its own budget has admitted. It waits only for the requests in flight.
+    is_paced: bool,
     /// The arrival time of a chunk, delayed by its priority, and its arrival number.
     position: (Instant, u64),
     /// The arrival number of a step, which follows the chunk at `position`.
@@ -129,6 +138,8 @@ enum Work {
     Chunk(Priority),
     /// See [`Scheduler::acquire_step`].
     Step,
+    /// [`Budget::ReservedCompaction`] has admitted it.
+    Reserved,
 }
 
 struct State {
@@ -138,6 +149,7 @@ struct State {
     arrival_count: u64,
     disk_pacer: Pacer,
     budget_pacers: [Pacer; BUDGET_COUNT],
+    compaction_reserve: CompactionReserve,
     in_flight_bytes: u64,
     admitted_bytes: u64,
 }
@@ -158,6 +170,7 @@ impl Default for Scheduler {
             arrival_count: 0,
             disk_pacer: Pacer::new(now),
             budget_pacers: std::array::from_fn(|_| Pacer::new(now)),
+            compaction_reserve: CompactionReserve::default(),
             in_flight_bytes: 0,
             admitted_bytes: 0,
         };
@@ -186,6 +199,24 @@ impl Scheduler {
     /// Waits until background work may use the CPU for another step of well under a millisecond.
     pub async fn acquire_cpu_step(&self) {
         self.acquire_step(CPU_STEP_BYTES).await;
+    }
+
+    /// As [`Self::acquire_cpu_step`], for a step of compaction.
+    pub async fn acquire_compaction_step(&self) {
+        if !self.try_acquire_reserve(CPU_STEP_BYTES).await {
+            self.acquire_cpu_step().await;
+        }
+    }
+
+    /// Waits for `bytes` of the reserve of compaction. Returns false at once if it lacks them, or if no uploads
+    /// compete for the shared rate.
+    async fn try_acquire_reserve(&self, bytes: u64) -> bool {
+        let is_reserved =
+            self.has_paced_uploads() && self.state.lock().compaction_reserve.try_spend(bytes);
+        if is_reserved {
+            self.acquire_budget(Budget::ReservedCompaction, bytes).await;
+        }
+        is_reserved
     }
 
     /// Waits until work that costs `bytes` of `budget` may start.
@@ -225,9 +256,12 @@ impl Scheduler {
         let output = request.await;
         let end_time = Instant::now();
         let chunk_count = bytes.div_ceil(CHUNK_BYTES).max(1) as u32;
-        let controller = &mut self.state.lock().controller;
+        let State { controller, compaction_reserve, .. } = &mut *self.state.lock();
         controller.record_latency(class, (end_time - start_time) / chunk_count, end_time);
         controller.record_foreground_transfer(bytes);
+        if class == LatencyClass::Write {
+            compaction_reserve.record_foreground_write(bytes);
+        }
         output
     }
 
@@ -264,7 +298,10 @@ impl Scheduler {
         request: impl Future<Output = T>,
     ) -> T {
         let charged_bytes = bytes.clamp(MIN_CHARGE_BYTES, CHUNK_BYTES);
-        self.wait_for_admission(Work::Chunk(priority), charged_bytes, charged_bytes).await;
+        let is_reserved =
+            priority == Priority::Compaction && self.try_acquire_reserve(charged_bytes).await;
+        let work = if is_reserved { Work::Reserved } else { Work::Chunk(priority) };
+        self.wait_for_admission(work, charged_bytes, charged_bytes).await;
         let _in_flight = InFlightGuard { scheduler: self, bytes: charged_bytes };
         let start_time = Instant::now();
         let output = request.await;
@@ -298,13 +335,17 @@ impl State {
         let (now, number) = (Instant::now(), self.arrival_count);
         let get_position = |priority: Priority| (now + priority.get_queueing_penalty(), number);
         match work {
-            Work::Chunk(priority) => Rank { position: get_position(priority), step_number: None },
+            Work::Reserved => Rank { is_paced: false, position: (now, number), step_number: None },
+            Work::Chunk(priority) => {
+                Rank { is_paced: true, position: get_position(priority), step_number: None }
+            }
             Work::Step => {
                 let own_position = get_position(Priority::Repair);
-                let first_chunk = self.waiters.keys().find(|rank| rank.step_number.is_none());
+                let first_chunk =
+                    self.waiters.keys().find(|rank| rank.is_paced && rank.step_number.is_none());
                 let position =
                     first_chunk.map_or(own_position, |rank| rank.position.min(own_position));
-                Rank { position, step_number: Some(number) }
+                Rank { is_paced: true, position, step_number: Some(number) }
             }
         }
     }
@@ -324,7 +365,7 @@ impl State {
         if in_flight_bytes > 0 && self.in_flight_bytes + in_flight_bytes > in_flight_limit {
             return Decision::WaitForNotification;
         }
-        if let Some(rate) = rate {
+        if let Some(rate) = rate.filter(|_| rank.is_paced) {
             let slowdown = self.controller.get_slowdown(now);
             if let Err(time) = self.disk_pacer.try_admit(compute_cost(bytes, rate), slowdown, now) {
                 return Decision::WaitUntil(time.min(now + MAX_SLEEP));
@@ -346,7 +387,8 @@ impl State {
             Admission::Limited { bytes_per_second } => {
                 let rate = match budget {
                     Budget::Upload => self.controller.get_upload_rate(),
-                    Budget::Deletion | Budget::IndexChange => bytes_per_second,
+                    Budget::ReservedCompaction => self.controller.get_floor(),
+                    _ => bytes_per_second,
                 };
                 let slowdown = self.controller.get_slowdown(now);
                 if let Err(time) = pacer.try_admit(compute_cost(bytes, rate), slowdown, now) {
@@ -354,8 +396,10 @@ impl State {
                 }
                 match budget {
                     Budget::Upload => self.controller.upload_lag.record_upload(now),
-                    Budget::IndexChange => self.controller.record_index_charge(bytes),
-                    Budget::Deletion => {}
+                    Budget::IndexChange | Budget::CompactionIndexChange => {
+                        self.controller.record_index_charge(bytes)
+                    }
+                    _ => {}
                 }
                 None
             }

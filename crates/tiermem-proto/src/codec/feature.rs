@@ -147,6 +147,9 @@ impl Feature {
     /// Map: it has the revocations of signed tokens, and a delta omits an unchanged access table.
     pub const SIGNED_TOKENS: Self = Self(ClusterVersion::V8);
 
+    /// Shard: an upload merges the small payloads of a trace, and proposes `MergeTracePayloads`.
+    pub const TRACE_MERGES: Self = Self(ClusterVersion::V8);
+
     /// Shard: an object may have a TTL, and the leader proposes `ExpireObjects`.
     pub const OBJECT_TTLS: Self = Self(ClusterVersion::V8);
 

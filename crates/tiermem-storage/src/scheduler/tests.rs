@@ -384,3 +384,46 @@ fn lasting_slowdown_costs_at_most_one_second_of_the_rate() {
     let count = admissions.count();
     assert!((900..1000).contains(&count), "count={count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn compaction_follows_foreground_writes_beside_a_backlog_of_uploads() {
+    const SECONDS: u64 = 20;
+    // The rates of foreground writes and of compaction in MiB/s, at a background rate of 25 MiB/s.
+    for (write_mib, expected_mib) in [(0, 0.0..2.0), (5, 9.0..12.0), (100, 22.0..27.0)] {
+        let (rate, mode) = (ByteSize::mib(25), SchedulerMode::Fixed);
+        let scheduler = &Scheduler::default();
+        scheduler.apply_config(&SchedulerConfig { rate, mode, ..Default::default() });
+        let write = async {
+            loop {
+                let request = sleep(Duration::from_millis(10));
+                scheduler
+                    .run_foreground(LatencyClass::Write, (write_mib << 20) / 100, request)
+                    .await;
+            }
+        };
+        let (upload_bytes, compaction_bytes) = (Cell::new(0), Cell::new(0));
+        let upload = async || {
+            sleep(Duration::from_millis(20)).await;
+            loop {
+                scheduler.run_chunk(Priority::Demotion, CHUNK_BYTES, async {}).await;
+                scheduler.acquire_budget(Budget::Upload, CHUNK_BYTES).await;
+                upload_bytes.update(|bytes| bytes + CHUNK_BYTES);
+            }
+        };
+        let compact = async {
+            sleep(Duration::from_millis(20)).await;
+            loop {
+                scheduler.run_chunk(Priority::Compaction, CHUNK_BYTES, async {}).await;
+                compaction_bytes.update(|bytes| bytes + CHUNK_BYTES);
+            }
+        };
+        let work = futures::future::join3(write, join_all((0..16).map(|_| upload())), compact);
+        let _ = timeout(Duration::from_secs(SECONDS), work).await;
+        let [upload_mib, compaction_mib] =
+            [upload_bytes, compaction_bytes].map(|bytes| (bytes.get() / SECONDS) as f64 / MIB);
+        assert!(
+            upload_mib > 23.0 && expected_mib.contains(&compaction_mib),
+            "write_mib={write_mib}, upload_mib={upload_mib}, compaction_mib={compaction_mib}"
+        );
+    }
+}
