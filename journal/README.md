@@ -152,6 +152,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [A TTL starts with a later log entry](design/ttl-stamps.md)
 - [The TTL of an object](design/object-ttls.md)
 - [Sessions that destroy no item](design/session-removals.md)
+- [One namespace for each user](design/user-namespaces.md)
 - [Erasure](design/erasure.md)
 - [The duration of an erasure](design/erasure-duration.md)
 

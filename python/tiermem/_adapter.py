@@ -2,16 +2,23 @@
 
 from __future__ import annotations
 
+import copy
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
-from typing import Any, NamedTuple, TypeVar, cast
+from typing import Any, Generic, NamedTuple, TypeVar, cast
 
 from . import _group, _native
 from ._arguments import check_string, create_type_error
 from ._client import ClientBase
-from ._errors import ConflictError, NotFoundError, OutcomeUnknownError, TiermemError
+from ._errors import (
+    ConflictError,
+    InvalidArgumentError,
+    NotFoundError,
+    OutcomeUnknownError,
+    TiermemError,
+)
 from ._group import GroupBase
 from ._operation import Delay, Operation, run_call
 from ._types import NameRange, Object, Overrides, RangeRead
@@ -48,21 +55,41 @@ class TimeBounds(NamedTuple):
     can_lower_times: bool
 
 
-class Namespace:
-    """The tiermem namespace of an adapter. Either kind of client serves both kinds of call."""
+class _PrefixedGroup(GroupBase):
+    """A group whose `name` omits the prefix of its address."""
 
-    def __init__(self, client: ClientBase, name: str) -> None:
-        if not isinstance(client, ClientBase):
-            raise create_type_error("client", "tiermem.Client or tiermem.AsyncClient", client)
-        self._client = client
+    def __init__(self, client: _native.Client, namespace: str, prefix: str, name: str) -> None:
+        super().__init__(client, namespace, prefix + check_string("name", name))
+        self._name = name
+
+    @property
+    def name(self) -> str:
+        return self._name
+
+    def __repr__(self) -> str:
+        return f"Group{self._address!r}"
+
+
+class Namespace:
+    """The groups of an adapter in one tiermem namespace. No name of a group has `group_prefix`.
+
+    Either kind of client serves both kinds of call.
+    """
+
+    def __init__(self, client: ClientBase, name: str, group_prefix: str = "") -> None:
+        self._client = _check_client(client)
         self.name = check_string("namespace", name)
+        self.group_prefix = check_string("group_prefix", group_prefix)
 
     def get_group(self, name: str) -> GroupBase:
-        return GroupBase(self._client._native, self.name, name)
+        return _PrefixedGroup(self._client._native, self.name, self.group_prefix, name)
 
     def search(
         self, request: _native.SearchArguments
     ) -> _native.Call[tuple[int, list[_native.SearchHit], list[str]]]:
+        """Unlike in `request`, the names of the groups in the result have `group_prefix`."""
+        request = request.copy()
+        request["group_prefix"] = self.group_prefix + request["group_prefix"]
         return self._client._native.search(request)
 
     def estimate_time(self) -> Operation[float]:
@@ -73,6 +100,7 @@ class Namespace:
 
     def sample_time_bounds(self, group_name: str | None = None) -> Operation[TimeBounds]:
         """Have a node compare the clocks of a quorum: the leader of `group_name`, or any node."""
+        group_name = group_name and self.group_prefix + group_name
         call = self._client._native.sample_time_bounds(self.name, group_name)
         return TimeBounds(*(yield from run_call(call)))
 
@@ -88,14 +116,69 @@ class Namespace:
     def list_groups(
         self, prefix: str = "", *, tags: NameRange | None = None, unmarked: bool = False
     ) -> Operation[list[str]]:
-        listing = self._client._select_groups(self.name, prefix, tags, unmarked)
-        names: list[str] = []
-        cursor = ""
-        while True:
-            page, cursor = yield from run_call(listing(cursor))
-            names += page
-            if not cursor:
-                return names
+        listing = self._client._select_groups(self.name, self.group_prefix + prefix, tags, unmarked)
+        names = yield from _list_names(listing)
+        return [name[len(self.group_prefix) :] for name in names if name != self.group_prefix]
+
+
+def _list_names(listing: Callable[[str], _native.Call[_native.NamePage]]) -> Operation[list[str]]:
+    names: list[str] = []
+    cursor = ""
+    while True:
+        page, cursor = yield from run_call(listing(cursor))
+        names += page
+        if not cursor:
+            return names
+
+
+def _check_client(client: ClientBase) -> ClientBase:
+    if not isinstance(client, ClientBase):
+        raise create_type_error("client", "tiermem.Client or tiermem.AsyncClient", client)
+    return client
+
+
+class NamespaceRouter(Generic[_Value]):
+    """The argument `namespace` of an adapter: a name, or a function from a key to a name.
+
+    Attributes:
+        fixed: The only namespace, or `None` with a function.
+    """
+
+    def __init__(
+        self, client: ClientBase, namespace: str | Callable[[_Value], str], group_prefix: str
+    ) -> None:
+        self._client, self._prefix = (
+            _check_client(client),
+            check_string("group_prefix", group_prefix),
+        )
+        self._select_name: Callable[[_Value], str] | None = None
+        self.fixed: Namespace | None = None
+        if callable(namespace):
+            self._select_name = namespace
+        else:
+            self.fixed = self.get_namespace(namespace)
+
+    def get_namespace(self, name: str) -> Namespace:
+        return Namespace(self._client, name, self._prefix)
+
+    def resolve_key(self, key: _Value) -> Namespace:
+        if not self._select_name:
+            return cast(Namespace, self.fixed)
+        try:
+            name = self._select_name(key)
+        except LookupError as error:
+            raise InvalidArgumentError(
+                f"the function `namespace` has raised {error!r}, so this call names no namespace. "
+                "Pass what it needs, or call an adapter that has the namespace as a string"
+            ) from error
+        return self.get_namespace(check_string("the result of the function `namespace`", name))
+
+    def list_namespaces(self) -> Operation[list[Namespace]]:
+        """Return all namespaces that may have groups of the adapter."""
+        if self.fixed:
+            return [self.fixed]
+        names = yield from _list_names(self._client._select_namespaces(""))
+        return list(map(self.get_namespace, names))
 
 
 class _ImportingClient:
@@ -117,8 +200,9 @@ class _ImportingClient:
 def preserve_age(group: GroupBase, **age_seconds: float) -> GroupBase:
     """Return a handle whose commits have the given `last_access_time` or `idle_time`."""
     age = {f"{name}_us": max(0, int(seconds * 10**6)) for name, seconds in age_seconds.items()}
-    client = cast(_native.Client, _ImportingClient(group._client, age))
-    return GroupBase(client, group.namespace, group.name)
+    group = copy.copy(group)
+    group._client = cast(_native.Client, _ImportingClient(group._client, age))
+    return group
 
 
 class Backoff:

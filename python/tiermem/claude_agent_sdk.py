@@ -14,7 +14,7 @@ import asyncio
 import hashlib
 import json
 import weakref
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 from urllib.parse import quote
 
@@ -32,6 +32,7 @@ from . import _client, _group
 from ._adapter import (
     Backoff,
     Namespace,
+    NamespaceRouter,
     add_format_version,
     check_format_version,
     read_ranges,
@@ -66,14 +67,19 @@ class TiermemSessionStore(SessionStore):
     """Mirrors transcripts, so that any host can resume a session. It needs an asyncio loop."""
 
     def __init__(
-        self, client: Client | AsyncClient, *, namespace: str = "claude-agent-sdk"
+        self,
+        client: Client | AsyncClient,
+        *,
+        namespace: str | Callable[[Mapping[str, Any]], str] = "claude-agent-sdk",
+        group_prefix: str = "",
     ) -> None:
-        self._namespace = Namespace(client, namespace)
+        """`namespace` may be a function of the key, which has only `project_key` in a listing."""
+        self._router = NamespaceRouter(client, namespace, group_prefix)
         self._client = client
-        self._locks: weakref.WeakValueDictionary[tuple[object, str], asyncio.Lock]
+        self._locks: weakref.WeakValueDictionary[tuple[object, object], asyncio.Lock]
         self._locks = weakref.WeakValueDictionary()
         # By group and transcript, digest and offset of a last append with an unknown outcome.
-        self._unresolved_appends: dict[tuple[str, str], tuple[bytes, int]] = {}
+        self._unresolved_appends: dict[tuple[object, str], tuple[bytes, int]] = {}
 
     async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         """Append `entries` atomically, in the order of the calls.
@@ -143,10 +149,16 @@ class TiermemSessionStore(SessionStore):
         if not isinstance(key, Mapping):
             raise create_type_error("key", "a dict with project_key and session_id", key)
         session_id = check_string("session_id", key.get("session_id"))
-        return self._namespace.get_group(_format_group_prefix(key.get("project_key")) + session_id)
+        name = _format_group_prefix(key.get("project_key")) + session_id
+        return self._get_namespace(key).get_group(name)
+
+    def _get_namespace(self, key: Mapping[str, Any]) -> Namespace:
+        """A subpath cannot select another namespace than that of its session."""
+        return self._router.resolve_key({name: key[name] for name in key if name != "subpath"})
 
     async def _run_mutation(self, group: GroupBase, operation: Operation[None]) -> None:
-        async with self._locks.setdefault((asyncio.get_running_loop(), group.name), asyncio.Lock()):
+        key = asyncio.get_running_loop(), group._address
+        async with self._locks.setdefault(key, asyncio.Lock()):
             await run_async(operation)
 
     def _append_batch(
@@ -155,7 +167,11 @@ class TiermemSessionStore(SessionStore):
         line = add_format_version(data, _FORMAT_VERSION) + b"\n"
         starts = range(0, len(line), _MAX_RECORD_BYTES)
         records = [line[start : start + _MAX_RECORD_BYTES] for start in starts]
-        address, digest, backoff = (group.name, name), hashlib.sha256(line).digest(), Backoff(group)
+        address, digest, backoff = (
+            (group._address, name),
+            hashlib.sha256(line).digest(),
+            Backoff(group),
+        )
         retried_digest, retried_offset = self._unresolved_appends.get(address, (None, 0))
         while True:
             selections = [ObjectRead(name, metadata_only=True), ObjectRead(_SUMMARY)]
@@ -172,7 +188,7 @@ class TiermemSessionStore(SessionStore):
                     break
             puts = {}
             if name == _MAIN_TRANSCRIPT:
-                now = yield from self._namespace.estimate_time()
+                now = yield from self._get_namespace(key).estimate_time()
                 puts[_SUMMARY] = _fold_summary(objects.get(_SUMMARY), key, json.loads(data), now)
             versions = {name: objects[name].version if name in objects else 0}
             try:
@@ -191,8 +207,9 @@ class TiermemSessionStore(SessionStore):
         self, project_key: str, *, metadata_only: bool
     ) -> list[tuple[str, Object]]:
         prefix = _format_group_prefix(project_key)
-        names = await run_async(self._namespace.list_groups(prefix))
-        addresses = [(self._namespace.name, name) for name in names]
+        namespace = self._get_namespace({"project_key": project_key})
+        names = await run_async(namespace.list_groups(prefix))
+        addresses = [namespace.get_group(name)._address for name in names]
         selections = [
             ObjectRead(_SUMMARY, metadata_only=metadata_only),
             ObjectRead(_MAIN_TRANSCRIPT, metadata_only=True),

@@ -23,7 +23,7 @@ from agents.memory.session_settings import coerce_session_settings, resolve_sess
 from . import _session_items as session_items
 from . import _session_removals as removals
 from . import _session_runs as runs
-from ._adapter import Namespace
+from ._adapter import NamespaceRouter
 from ._arguments import check_optional_integer, convert_positive_duration, create_type_error
 from ._client import AsyncClient, Client
 from ._errors import ConflictError, InvalidArgumentError, TiermemError
@@ -71,8 +71,9 @@ class SessionSnapshot(NamedTuple):
 
 
 class TiermemSession(SessionABC):
-    """The history of one conversation, in the group `session_id` of `namespace`.
+    """The history of one conversation, in the group `group_prefix + session_id` of `namespace`.
 
+    `namespace` may be a function of `session_id`.
     An item that a call removes stays restorable for `removed_item_ttl` (a number is seconds).
     """
 
@@ -86,7 +87,8 @@ class TiermemSession(SessionABC):
         session_id: str,
         client: Client | AsyncClient,
         *,
-        namespace: str = "openai-agents",
+        namespace: str | Callable[[str], str] = "openai-agents",
+        group_prefix: str = "",
         session_settings: SessionSettings | dict[str, Any] | None = None,
         codec: ItemCodec | None = None,
         removed_item_ttl: timedelta | float = timedelta(days=1),
@@ -97,7 +99,8 @@ class TiermemSession(SessionABC):
             raise create_type_error("removed_item_ttl", "timedelta or seconds", removed_item_ttl)
         self.session_id = session_id
         self.session_settings = coerce_session_settings(session_settings or {})
-        self._group = Namespace(client, namespace).get_group(session_id)
+        router = NamespaceRouter(client, namespace, group_prefix)
+        self._group = router.resolve_key(session_id).get_group(session_id)
         self._client = client
         self._item_codec = codec
         self._removed_item_ttl = timedelta(microseconds=ttl_us)
@@ -298,7 +301,7 @@ class TiermemSession(SessionABC):
 
     async def _run_mutation(self, operation: Operation[_Result]) -> _Result:
         """Run the mutations of one session and event loop in turn, so that they do not conflict."""
-        key = asyncio.get_running_loop(), self._client, self._group.namespace, self._group.name
+        key = asyncio.get_running_loop(), self._client, self._group._address
         lock = _mutation_locks.setdefault(key, asyncio.Lock())
 
         async def run_with_lock() -> _Result:

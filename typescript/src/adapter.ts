@@ -2,10 +2,11 @@
 
 import { hash } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createTypeError } from "./arguments.js";
+import { checkName, checkString, createTypeError, optional } from "./arguments.js";
 import { Client } from "./client.js";
 import {
   ConflictError,
+  InvalidArgumentError,
   NotFoundError,
   OutcomeUnknownError,
   TiermemError,
@@ -29,6 +30,31 @@ const MAX_DELAY_MS = 1000;
 export function checkClient(client: unknown): Client {
   if (client instanceof Client) return client;
   throw createTypeError("client", "a Client of tiermem", client);
+}
+
+/** The options `namespace`, which is a name or a function from a key to a name, and `groupPrefix`. */
+export function createRoutingChecks<Key>(defaultNamespace: string) {
+  const checkNamespace = (name: string, value: unknown = defaultNamespace) => {
+    if (typeof value !== "function") {
+      const namespace = checkName(name, value);
+      return (_: Key) => namespace;
+    }
+    return (key: Key): string => {
+      const namespace = value(key);
+      if (typeof namespace === "string") return checkName(`the result of ${name}`, namespace);
+      throw new InvalidArgumentError(
+        `the function ${name} has returned ${namespace === undefined ? "undefined" : "no string"}, ` +
+          "so this call names no namespace. Pass what it needs, or call an adapter that has the " +
+          "namespace as a string",
+      );
+    };
+  };
+  return { namespace: checkNamespace, groupPrefix: optional(checkString, "") };
+}
+
+/** Identifies a group among those of all namespaces. */
+export function formatAddress({ namespace, name }: Group): string {
+  return `${namespace.length}:${namespace}${name}`;
 }
 
 /** Another program has written an object under a name that the adapter needs. */

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from ._layout import Record
 from ._log import Log
+from ._writers import Address
 
 _OVERHEAD_BYTES_PER_CHANNEL = 1024
 _OVERHEAD_BYTES_PER_ITEM = 500
@@ -57,23 +58,23 @@ class HeadCache:
     def __init__(self, capacity_bytes: int) -> None:
         self._capacity_bytes = capacity_bytes
         self._byte_count = 0
-        self._heads: OrderedDict[tuple[str, str], Head] = OrderedDict()
+        self._heads: OrderedDict[Address, Head] = OrderedDict()
         self._lock = threading.Lock()
 
-    def get_head(self, thread_id: str, checkpoint_ns: str) -> Head | None:
-        return self._heads.get((thread_id, checkpoint_ns))
+    def get_head(self, thread: tuple[str, str], checkpoint_ns: str) -> Head | None:
+        return self._heads.get((thread, checkpoint_ns))
 
-    def list_enclosing_heads(self, thread_id: str, checkpoint_ns: str) -> list[Head]:
+    def list_enclosing_heads(self, thread: tuple[str, str], checkpoint_ns: str) -> list[Head]:
         """Return the heads of the graphs that enclose `checkpoint_ns`, innermost first."""
         heads = []
         while checkpoint_ns:
             checkpoint_ns = checkpoint_ns.rpartition("|")[0]
-            if head := self.get_head(thread_id, checkpoint_ns):
+            if head := self.get_head(thread, checkpoint_ns):
                 heads.append(head)
         return heads
 
-    def set_head(self, thread_id: str, head: Head) -> None:
-        key = (thread_id, head.record.checkpoint_ns)
+    def set_head(self, thread: tuple[str, str], head: Head) -> None:
+        key = (thread, head.record.checkpoint_ns)
         with self._lock:
             self._remove_head(key)
             self._heads[key] = head
@@ -81,11 +82,11 @@ class HeadCache:
             while self._byte_count > self._capacity_bytes and len(self._heads) > 1:
                 self._remove_head(next(iter(self._heads)))
 
-    def remove_thread(self, thread_id: str) -> None:
+    def remove_thread(self, thread: tuple[str, str]) -> None:
         with self._lock:
-            for key in [key for key in self._heads if key[0] == thread_id]:
+            for key in [key for key in self._heads if key[0] == thread]:
                 self._remove_head(key)
 
-    def _remove_head(self, key: tuple[str, str]) -> None:
+    def _remove_head(self, key: Address) -> None:
         if head := self._heads.pop(key, None):
             self._byte_count -= head.estimate_bytes()

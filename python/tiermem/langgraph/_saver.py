@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from typing import Any, get_args
 
 from langchain_core.runnables import RunnableConfig
@@ -19,7 +19,6 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import _Transcript, _TranscriptRef
 
-from .._adapter import Namespace
 from .._arguments import check_integer, check_list
 from .._client import AsyncClient, Client
 from .._errors import ConflictError, InvalidArgumentError
@@ -32,22 +31,26 @@ from . import _tags as tags
 from ._cache import HeadCache
 from ._listing import Listing
 from ._reads import create_config
+from ._routing import ThreadRouter
 from ._thread import ThreadAccess
 from ._versions import create_next_version
 from ._writers import WriterRegistry
 
 
 def _resolve_config(saver: _SaverOperations, config: RunnableConfig) -> ThreadAccess:
-    return ThreadAccess(saver._namespace, saver.serde, saver._cache, saver._writers, config)
+    namespace = saver._router.resolve_key(config)
+    return ThreadAccess(namespace, saver.serde, saver._cache, saver._writers, config)
 
 
 def _get_thread(saver: _SaverOperations, thread_id: object) -> GroupBase:
-    return saver._namespace.get_group(str(thread_id))
+    namespace = saver._router.resolve_key({"configurable": {"thread_id": thread_id}})
+    return namespace.get_group(str(thread_id))
 
 
 def get_tuple(self: _SaverOperations, config: RunnableConfig) -> Operation[CheckpointTuple | None]:
     """Return the checkpoint that `config` names, by default the latest of its namespace."""
-    return _resolve_config(self, config).read_checkpoint()
+    result = yield from _resolve_config(self, config).read_checkpoint()
+    return result and self._router.extend_tuple(result, config)
 
 
 def put(
@@ -61,7 +64,8 @@ def put(
     thread = _resolve_config(self, config)
     metadata = get_checkpoint_metadata(config, metadata)
     yield from thread.store_checkpoint(checkpoint, metadata, new_versions)
-    return create_config(thread.group.name, thread.checkpoint_ns, checkpoint["id"])
+    result = create_config(thread.group.name, thread.checkpoint_ns, checkpoint["id"])
+    return self._router.extend_config(result, config)
 
 
 def put_writes(
@@ -95,8 +99,9 @@ def get_delta_channel_history(
 
 def delete_thread(self: _SaverOperations, thread_id: str) -> Operation[None]:
     """Delete the thread, and its group unless that has other objects."""
-    yield from maintenance.delete_thread(_get_thread(self, thread_id))
-    self._cache.remove_thread(str(thread_id))
+    group = _get_thread(self, thread_id)
+    yield from maintenance.delete_thread(group)
+    self._cache.remove_thread(group._address)
 
 
 def delete_for_runs(
@@ -136,7 +141,9 @@ def delete_for_runs(
         return 1
 
     if bounds := [(tag, tag) for tag in tags.format_run_tags(digests)]:
-        yield from tags.visit_groups(self._namespace, bounds, delete_in_thread)
+        yield from tags.visit_groups(
+            self._router.resolve_key({"configurable": {}}), bounds, delete_in_thread
+        )
     if conflicts:
         raise ConflictError("\n".join(conflicts))
 
@@ -151,7 +158,7 @@ def copy_thread(
         NotFoundError: `overwrite` is set, and the source is empty.
     """
     source, target = _get_thread(self, source_thread_id), _get_thread(self, target_thread_id)
-    if source.name != target.name:
+    if source._address != target._address:
         yield from copies.copy_thread(source, target, overwrite)
 
 
@@ -182,7 +189,7 @@ class _SaverOperations:
     """The operations above as methods, and the state that they use."""
 
     serde: SerializerProtocol
-    _namespace: Namespace
+    _router: ThreadRouter
     _cache: HeadCache
     _writers: WriterRegistry
 
@@ -216,7 +223,8 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
         self,
         client: Client | AsyncClient,
         *,
-        namespace: str = "langgraph",
+        namespace: str | Callable[[RunnableConfig], str] = "langgraph",
+        group_prefix: str = "",
         serde: SerializerProtocol | None = None,
         cache_bytes: int = 256 << 20,
     ) -> None:
@@ -224,12 +232,13 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
 
         Args:
             client: Either kind serves both the blocking and the asynchronous methods.
-            namespace: The tiermem namespace.
+            namespace: The tiermem namespace, or a function that derives it from `configurable`.
+            group_prefix: It precedes the thread ID in the name of each group.
             serde: The serializer of values and metadata.
             cache_bytes: The memory for the lists of recent threads. A miss costs a read.
         """
         super().__init__(serde=serde)
-        self._namespace = Namespace(client, namespace)
+        self._router = ThreadRouter(client, namespace, group_prefix)
         self._cache = HeadCache(check_integer("cache_bytes", cache_bytes))
         self._writers = WriterRegistry()
 
@@ -248,7 +257,8 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
         # In a replay, a subgraph continues from the result of such a listing.
         if config and before and limit == 1 and "thread_id" in config.get("configurable", {}):
             lineage = _resolve_config(self, config).lineage
-        return Listing(self._namespace, self.serde, config, metadata_filter, before, limit, lineage)
+        namespace = self._router.resolve_key(config or {"configurable": {}})
+        return Listing(namespace, self.serde, config, metadata_filter, before, limit, lineage)
 
     def list(
         self,
@@ -261,7 +271,7 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
         """Iterate over the matching checkpoints, newest first within each thread."""
         listing = self._create_listing(config, filter, before, limit)
         while checkpoint := run_blocking(listing.read_next()):
-            yield checkpoint
+            yield self._router.extend_tuple(checkpoint, config or {})
 
     async def alist(
         self,
@@ -274,4 +284,4 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
         """`list` for asyncio."""
         listing = self._create_listing(config, filter, before, limit)
         while checkpoint := await run_async(listing.read_next()):
-            yield checkpoint
+            yield self._router.extend_tuple(checkpoint, config or {})

@@ -204,9 +204,10 @@ class ItemSearch:
                     raise
                 self._page_length = self._max_page_length = request["limit"] // 2
                 continue
-            names = set(filter(items.is_group_name, partial_groups)) - self._upgraded_groups
-            if not names:
-                return hits
+            start = len(self._namespace.group_prefix)
+            names = {name[start:] for name in partial_groups if items.is_group_name(name[start:])}
+            if not (names := names - self._upgraded_groups):
+                return [(hit[0][start:], *hit[1:]) for hit in hits]
             for name in sorted(names):
                 group = self._namespace.get_group(name)
                 if oversized := (yield from item_upgrade.upgrade_group(group)):

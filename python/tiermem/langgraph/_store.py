@@ -9,6 +9,7 @@ import math
 import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent import futures
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -34,6 +35,7 @@ from .._adapter import (
     Backoff,
     CommitSequence,
     Namespace,
+    NamespaceRouter,
     TimeBounds,
     preserve_age,
     select_prefix,
@@ -111,7 +113,8 @@ class TiermemStore(BaseStore):
         self,
         client: Client | AsyncClient,
         *,
-        namespace: str = "langgraph-store",
+        namespace: str | Callable[[tuple[str, ...]], str] = "langgraph-store",
+        group_prefix: str = "",
         index: IndexConfig | None = None,
         ttl: TTLConfig | None = None,
     ) -> None:
@@ -119,11 +122,12 @@ class TiermemStore(BaseStore):
 
         Args:
             client: Either kind serves both the blocking and the asynchronous methods.
-            namespace: The tiermem namespace.
+            namespace: The tiermem namespace, or a function that derives it from the first labels.
+            group_prefix: It precedes the labels in the name of each group.
             index: The embedding model and the fields for semantic search.
             ttl: The defaults for expiry. Reads always omit expired items.
         """
-        self._namespace = Namespace(client, namespace)
+        self._router = NamespaceRouter(client, namespace, group_prefix)
         self.index_config = index
         self.embeddings = ensure_embeddings(index.get("embed")) if index else None
         self.ttl_config = ttl
@@ -146,24 +150,28 @@ class TiermemStore(BaseStore):
 
     def _sweep_ttl(self) -> Operation[int]:
         """Delete expired items and empty groups, and return the count of the items."""
-        now = yield from self._namespace.sample_time_bounds()
-        tag_bounds = tags.EXPIRY_PREFIX, tags.format_expiry_tag(now.earliest)
-        visit_group = functools.partial(writes.sweep_group, self._namespace, now.earliest)
-        return (
-            yield from tags.visit_groups(
-                self._namespace, [tag_bounds], visit_group, items.is_group_name
+        deleted_count, now = 0, None
+        for namespace in (yield from self._router.list_namespaces()):
+            now = now or (yield from namespace.sample_time_bounds())
+            tag_bounds = tags.EXPIRY_PREFIX, tags.format_expiry_tag(now.earliest)
+            visit_group = functools.partial(writes.sweep_group, namespace, now.earliest)
+            is_own_name = functools.partial(self._is_own_group, namespace)
+            deleted_count += yield from tags.visit_groups(
+                namespace, [tag_bounds], visit_group, is_own_name
             )
-        )
+        return deleted_count
 
     sweep_ttl = make_blocking(_sweep_ttl)
     asweep_ttl = make_async(_sweep_ttl)
 
     def _build_indexes(self) -> Operation[None]:
         """Upgrade the items of earlier releases now, instead of at their next search."""
-        for group_name in filter(items.is_group_name, (yield from self._namespace.list_groups())):
-            group = self._namespace.get_group(group_name)
-            idle_seconds = (yield from _group.stat(group)).idle_time.total_seconds()
-            yield from upgrade_group(preserve_age(group, idle_time=idle_seconds))
+        for namespace in (yield from self._router.list_namespaces()):
+            for group_name in (yield from namespace.list_groups()):
+                if self._is_own_group(namespace, group_name):
+                    group = namespace.get_group(group_name)
+                    idle_seconds = (yield from _group.stat(group)).idle_time.total_seconds()
+                    yield from upgrade_group(preserve_age(group, idle_time=idle_seconds))
 
     build_indexes = make_blocking(_build_indexes)
     abuild_indexes = make_async(_build_indexes)
@@ -205,6 +213,24 @@ class TiermemStore(BaseStore):
         thread.join(timeout)
         return not thread.is_alive()
 
+    def _get_namespace(self, group_name: str) -> Namespace:
+        return self._router.resolve_key(items.parse_labels(group_name))
+
+    def _get_prefix_namespace(self, prefix: str) -> Namespace:
+        """Return the namespace of all groups with `prefix`, which further labels cannot change."""
+        namespace = self._get_namespace(prefix)
+        if self._get_namespace(f"{prefix}\0.").name != namespace.name:
+            raise InvalidArgumentError(
+                f"the prefix {items.parse_labels(prefix)} is too short to select one namespace"
+            )
+        return namespace
+
+    def _is_own_group(self, namespace: Namespace, group_name: str) -> bool:
+        with suppress(InvalidArgumentError):
+            is_routed = self._get_namespace(group_name).name == namespace.name
+            return is_routed and items.is_group_name(group_name)
+        return False
+
     def _run_batch(self, ops: list[Op], embedder: _Embedder | None) -> Operation[list[Result]]:
         for op in ops:
             validate_op_namespace(op)
@@ -240,7 +266,7 @@ class TiermemStore(BaseStore):
         """Raise the error with which the client would refuse the commit of `puts`."""
         now = TimeBounds(_LONGEST_TIME, _LONGEST_TIME, _LONGEST_TIME, False, False)
         changes = {put.name: put.encode(None, _LONGEST_TIME, now) for put in puts}
-        group = self._namespace.get_group(group_name)
+        group = self._get_namespace(group_name).get_group(group_name)
         group._client.validate_commit(
             group._address,
             [convert_put(name, put, []) for name, put in changes.items() if put],
@@ -248,17 +274,19 @@ class TiermemStore(BaseStore):
         )
 
     def _commit_puts(self, group_name: str, puts: Sequence[_Put]) -> Operation[writes.Changes]:
+        namespace = self._get_namespace(group_name)
+
         def encode_puts(old: Mapping[str, Object]) -> Operation[writes.Changes]:
             replaced = [old[put.name] for put in puts if put.value_json and put.name in old]
             now = None
             if any(put.ttl_minutes for put in puts):
-                now = yield from self._namespace.sample_time_bounds(group_name)
+                now = yield from namespace.sample_time_bounds(group_name)
             elif expiry.can_any_expire(replaced):
-                now = yield from self._namespace.fetch_time_bounds(group_name)
-            updated = now.estimate if now else (yield from self._namespace.estimate_time())
+                now = yield from namespace.fetch_time_bounds(group_name)
+            updated = now.estimate if now else (yield from namespace.estimate_time())
             return {put.name: put.encode(old.get(put.name), updated, now) for put in puts}
 
-        group, names = self._namespace.get_group(group_name), [put.name for put in puts]
+        group, names = namespace.get_group(group_name), [put.name for put in puts]
         return writes.update_items(group, names, encode_puts, precedes_refreshes=True)
 
     def _prepare_puts(
@@ -301,7 +329,9 @@ class TiermemStore(BaseStore):
     def _get_item(self, op: GetOp) -> Operation[Item | None]:
         if not op.namespace:
             return None
-        group = self._namespace.get_group(items.format_group_name(op.namespace))
+        group_name = items.format_group_name(op.namespace)
+        namespace = self._get_namespace(group_name)
+        group = namespace.get_group(group_name)
         name = items.format_item_name(op.key)
 
         def read_item() -> Operation[list[Object]]:
@@ -309,7 +339,7 @@ class TiermemStore(BaseStore):
             items.check_items(objects)
             return objects
 
-        while stored := (yield from expiry.find_live_item(self._namespace, group.name, read_item)):
+        while stored := (yield from expiry.find_live_item(namespace, group.name, read_item)):
             item = StoredItem.decode(group.name, stored)
             if not op.refresh_ttl or (yield from self._refresh_items([item])):
                 return item.create_item()
@@ -321,16 +351,17 @@ class TiermemStore(BaseStore):
         """Return matches by falling score, or without a query in name order."""
         end = check_integer("offset", op.offset) + check_integer("limit", op.limit)
         prefix = items.format_group_name(op.namespace_prefix)
-        search = ItemSearch(self._namespace, prefix, op.filter)
+        namespace = self._get_prefix_namespace(prefix)
+        search = ItemSearch(namespace, prefix, op.filter)
         query = None
         if embedder and op.query:
             query = self._encode_vector((yield MethodCall(embedder.embed_query, op.query)))
-        now = self._namespace.get_cached_time_bounds()
+        now = namespace.get_cached_time_bounds()
         for attempt_index in range(MAX_ATTEMPT_COUNT):
             matches = yield from search.find_items(query, end, now)
             # An item may have expired during the reads, and another one then takes its rank.
             if expiry.can_any_expire(item.stored for item in matches):
-                now = yield from self._namespace.fetch_time_bounds(matches[0].group_name)
+                now = yield from namespace.fetch_time_bounds(matches[0].group_name)
             results = [item for item in matches[op.offset :] if expiry.is_live(item.stored, now)]
             is_final = attempt_index == MAX_ATTEMPT_COUNT - 1 or all(
                 expiry.is_live(item.stored, now) for item in matches
@@ -344,7 +375,8 @@ class TiermemStore(BaseStore):
         conditions = op.match_conditions or ()
         path = next((c.path for c in conditions if c.match_type == "prefix"), ())
         prefix = items.format_group_name(list(itertools.takewhile(lambda p: p != "*", path)))
-        group_names = filter(items.is_group_name, (yield from self._namespace.list_groups(prefix)))
+        namespace = self._get_prefix_namespace(prefix)
+        group_names = filter(items.is_group_name, (yield from namespace.list_groups(prefix)))
         candidates = sorted(
             labels
             for labels in map(items.parse_labels, group_names)
@@ -363,7 +395,8 @@ class TiermemStore(BaseStore):
         return sorted(found)[op.offset : end]
 
     def _has_live_item(self, group_name: str) -> Operation[bool]:
-        group = self._namespace.get_group(group_name)
+        namespace = self._get_namespace(group_name)
+        group = namespace.get_group(group_name)
         selection = select_prefix(items.NAME_PREFIX, metadata_only=True)
 
         def read_all_items() -> Operation[list[Object]]:
@@ -380,7 +413,7 @@ class TiermemStore(BaseStore):
                     page.objects = list(filter(items.is_item, page.objects))
                     objects += page.objects
                     versions.add(snapshot.version)
-                    now = yield from self._namespace.fetch_time_bounds(group_name)
+                    now = yield from namespace.fetch_time_bounds(group_name)
                     if any(expiry.get_expiry_time(stored) > now.latest for stored in page.objects):
                         return page.objects
                     cursor = page.next_cursor
@@ -394,10 +427,10 @@ class TiermemStore(BaseStore):
         if items.is_item(objects[0]):
             if not expiry.can_any_expire(objects):
                 return True
-            now = yield from self._namespace.fetch_time_bounds(group_name)
+            now = yield from namespace.fetch_time_bounds(group_name)
             if expiry.get_expiry_time(objects[0]) > now.latest:
                 return True
-        stored = yield from expiry.find_live_item(self._namespace, group_name, read_all_items)
+        stored = yield from expiry.find_live_item(namespace, group_name, read_all_items)
         return stored is not None
 
     def _refresh_items(self, read_items: list[StoredItem]) -> Operation[bool]:
@@ -412,7 +445,8 @@ class TiermemStore(BaseStore):
         are_live = True
         try:
             for group_name, objects in objects_by_group.items():
-                are_live &= yield from writes.refresh_items(self._namespace, group_name, objects)
+                namespace = self._get_namespace(group_name)
+                are_live &= yield from writes.refresh_items(namespace, group_name, objects)
         except TiermemError as error:
             _logger.warning("the TTL of the items that were read is unchanged: %s", error)
         return are_live

@@ -61,7 +61,7 @@ class ThreadAccess:
         self.checkpoint_ns: str = fields.get("checkpoint_ns") or ""
         self.checkpoint_id: str | None = fields.get("checkpoint_id")
         self._serde, self._cache, self._writers, self._config = serde, cache, writers, config
-        self._address = self.group.name, self.checkpoint_ns
+        self._address = self.group._address, self.checkpoint_ns
         self._context = writers.get_context(config, self._address)
         self.lineage = self._context.lineage
 
@@ -113,7 +113,7 @@ class ThreadAccess:
         if result is None:
             return None
         head, checkpoint = result
-        self._cache.set_head(self.group.name, head)
+        self._cache.set_head(self.group._address, head)
         if not self.lineage:
             self._writers.add_read(self._address, head.record, state)
         return checkpoint
@@ -353,7 +353,7 @@ class ThreadAccess:
             context.pointer = Pointer(record.get_rank(), version)
         logs = {key: replace(log, last_object=(version, name)) for key, log in encoder.logs.items()}
         head = Head(replace(record, object_version=version), logs, is_written=True)
-        self._cache.set_head(self.group.name, head)
+        self._cache.set_head(self.group._address, head)
         self._writers.remove_read(self._address, checkpoint["id"])
         if self.lineage:
             self.lineage.add_stored_name(name)

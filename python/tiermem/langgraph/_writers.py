@@ -37,8 +37,8 @@ _DURABILITY_KEY = "__pregel_durability"
 _MAX_ENTRY_COUNT = 1 << 15
 _MAX_LOCAL_ENTRY_COUNT = 8
 
-Address: TypeAlias = tuple[str, str]
-"""A thread ID and a checkpoint namespace."""
+Address: TypeAlias = tuple[tuple[str, str], str]
+"""The address of the group of a thread, and a checkpoint namespace."""
 
 
 class Origin(enum.Enum):
@@ -129,11 +129,11 @@ class _RunContexts:
     """The contexts of one run, and of the calls that its nodes make with its `stream_writer`.
 
     Attributes:
-        thread_id: The thread of the run itself.
+        thread: The address of the thread of the run itself.
         retired: The contexts in deleted incarnations of other threads, newest first.
     """
 
-    thread_id: str
+    thread: tuple[str, str]
     current: dict[Address, Context] = field(default_factory=dict)
     retired: list[tuple[Address, Context]] = field(default_factory=list)
 
@@ -186,11 +186,11 @@ class WriterRegistry:
         Such a node makes independent calls, each of which starts with a read.
         """
         fields = config["configurable"]
-        if not _is_foreign_thread(fields, address[0]):
+        if not _is_foreign_thread(fields):
             return None
         with self._lock:
             run = self._runs[fields[_RUNTIME_KEY].stream_writer]
-            if run.thread_id == address[0]:
+            if run.thread == address[0]:
                 return None
             addresses = [key for key in run.current if key[0] == address[0]]
             run.retired[:0] = [(key, run.current.pop(key)) for key in addresses]
@@ -207,12 +207,12 @@ class WriterRegistry:
         # A subgraph inherits `control` from its parent, but concurrent runs may share one too.
         # A graph with `checkpointer=False` has no entry in `_runs`.
         parent = next(filter(None, map(self._runs.get, _iterate_parent_anchors(fields))), None)
-        control, thread_id = getattr(fields[_RUNTIME_KEY], "control", None), address[0]
+        control, thread = getattr(fields[_RUNTIME_KEY], "control", None), address[0]
         enclosing = ["", *(fields.get("checkpoint_map") or ())] if _TASK_KEY in fields else []
-        for checkpoint_ns in [] if _is_foreign_thread(fields, thread_id) else enclosing[::-1]:
-            if parent and (context := parent.current.get((thread_id, checkpoint_ns))):
+        for checkpoint_ns in [] if _is_foreign_thread(fields) else enclosing[::-1]:
+            if parent and (context := parent.current.get((thread, checkpoint_ns))):
                 return context.writer
-            if writer := self._run_writers.get((id(control), (thread_id, checkpoint_ns))):
+            if writer := self._run_writers.get((id(control), (thread, checkpoint_ns))):
                 return writer
         writer = self._run_writers[id(control), address] = Writer(Origin.GRAPH, control)
         return writer
@@ -290,10 +290,10 @@ def _iterate_parent_anchors(fields: dict[str, Any]) -> Iterator[object]:
         yield from _iterate_parent_anchors(task.config["configurable"])
 
 
-def _is_foreign_thread(fields: dict[str, Any], thread_id: str) -> bool:
+def _is_foreign_thread(fields: dict[str, Any]) -> bool:
     """Return whether `fields` derive from the config of a node that runs on another thread."""
     node = getattr(fields.get(_RUNTIME_KEY), "execution_info", None)
-    return node is not None and str(node.thread_id) != thread_id
+    return node is not None and str(node.thread_id) != str(fields["thread_id"])
 
 
 def _format_current_time() -> str:

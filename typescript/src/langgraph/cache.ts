@@ -57,26 +57,26 @@ export class ScopeCache {
     this.#maxBytes = maxBytes;
   }
 
-  getScope(threadId: string, namespace: string): Scope | undefined {
-    return this.#threads.get(threadId)?.get(namespace)?.scope;
+  getScope(address: string, namespace: string): Scope | undefined {
+    return this.#threads.get(address)?.get(namespace)?.scope;
   }
 
   /** Returns the items of the graphs that enclose `scope`, if they were read with its fence. */
-  listEnclosingItems(threadId: string, scope: Scope): LogItems[] {
+  listEnclosingItems(address: string, scope: Scope): LogItems[] {
     const segments = scope.namespace ? scope.namespace.split("|") : [];
     return segments.flatMap((_, count) => {
-      const enclosing = this.getScope(threadId, segments.slice(0, count).join("|"));
+      const enclosing = this.getScope(address, segments.slice(0, count).join("|"));
       return enclosing && isSameRevision(enclosing.fence, scope.fence) ? [enclosing.items] : [];
     });
   }
 
   /** Adds `scope`, or accounts for its growth. */
-  storeScope(threadId: string, scope: Scope): void {
-    const entries = this.#threads.get(threadId) ?? new Map<string, Entry>();
+  storeScope(address: string, scope: Scope): void {
+    const entries = this.#threads.get(address) ?? new Map<string, Entry>();
     const byteCount = SCOPE_OVERHEAD_BYTES + scope.items.byteCount + (scope.recent?.byteCount ?? 0);
     this.#byteCount += byteCount - (entries.get(scope.namespace)?.byteCount ?? 0);
-    this.#threads.delete(threadId);
-    this.#threads.set(threadId, entries.set(scope.namespace, { scope, byteCount }));
+    this.#threads.delete(address);
+    this.#threads.set(address, entries.set(scope.namespace, { scope, byteCount }));
     for (const [oldestId, oldestEntries] of this.#threads) {
       if (this.#byteCount <= this.#maxBytes) break;
       this.#threads.delete(oldestId);
@@ -85,8 +85,8 @@ export class ScopeCache {
   }
 
   /** Drops the data of a deleted thread. Its old fence stays, so the writes of its runs fail. */
-  dropData(threadId: string): void {
-    for (const entry of this.#threads.get(threadId)?.values() ?? []) {
+  dropData(address: string): void {
+    for (const entry of this.#threads.get(address)?.values() ?? []) {
       entry.scope.items = new LogItems();
       entry.scope.recent = undefined;
       this.#byteCount -= entry.byteCount - SCOPE_OVERHEAD_BYTES;

@@ -2,6 +2,7 @@
 
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
+import { formatAddress } from "../adapter.js";
 import { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
 import { Run } from "./runs.js";
@@ -58,9 +59,9 @@ export class RunRegistry {
   readonly #rootKeys = new WeakSet<object>();
   /** No call marks the end of a run. Its `metadata` is reachable from the configs of its nodes. */
   readonly #finalizer = new FinalizationRegistry<Root>((root) => {
-    const roots = this.#rootsByThread.get(root.run.group.name);
+    const roots = this.#rootsByThread.get(formatAddress(root.run.group));
     roots?.delete(root);
-    if (roots?.size === 0) this.#rootsByThread.delete(root.run.group.name);
+    if (roots?.size === 0) this.#rootsByThread.delete(formatAddress(root.run.group));
   });
 
   /** Returns the run of a read, which is a new root if `findRun` has no result. */
@@ -76,8 +77,8 @@ export class RunRegistry {
       runsByNamespace: new Map([[namespace, [run]]]),
     };
     for (const key of keys ?? []) this.#rootKeys.add(key);
-    const roots = this.#rootsByThread.get(group.name) ?? new Set<Root>();
-    this.#rootsByThread.set(group.name, roots.add(root));
+    const roots = this.#rootsByThread.get(formatAddress(group)) ?? new Set<Root>();
+    this.#rootsByThread.set(formatAddress(group), roots.add(root));
     this.#finalizer.register(metadata, root);
     this.#registerRun(config, run);
     return run;
@@ -87,7 +88,12 @@ export class RunRegistry {
   findRun(config: RunConfig, group: Group, namespace: string): Run | undefined {
     if (!isRunConfig(config)) return undefined;
     const known = this.#runsByMetadata.get(config.metadata)?.get(config.signal ?? config.metadata);
-    if (known?.group.name === group.name && known.namespace === namespace) return known;
+    if (
+      known &&
+      formatAddress(known.group) === formatAddress(group) &&
+      known.namespace === namespace
+    )
+      return known;
     const parentIds = new Map<string, string>(
       Object.entries(config.configurable?.checkpoint_map ?? {}),
     );
@@ -131,7 +137,7 @@ export class RunRegistry {
    * The parent checkpoint is unknown until it is stored, or until an enclosing subgraph has named it.
    */
   #listPossibleRoots(config: RunConfig, group: Group, parentIds: Map<string, string>): Root[] {
-    let roots = [...(this.#rootsByThread.get(group.name) ?? [])].filter(({ run }) =>
+    let roots = [...(this.#rootsByThread.get(formatAddress(group)) ?? [])].filter(({ run }) =>
       parentIds.has(run.namespace),
     );
     for (const key of [config.writer, getRootSignal(config), config.control]) {

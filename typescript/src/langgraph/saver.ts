@@ -19,8 +19,10 @@ import {
 import {
   checkClient,
   checkFormat,
+  createRoutingChecks,
   deleteOwnObjects,
   ForeignObjectError,
+  formatAddress,
   retryConflicts,
 } from "../adapter.js";
 import {
@@ -49,8 +51,10 @@ import { type Tree, ValueCodec } from "./values.js";
 import { ScopeWriter } from "./writer.js";
 
 export interface TiermemSaverOptions {
-  /** The tiermem namespace. The default is "langgraph-js". */
-  namespace?: string;
+  /** The tiermem namespace, or a function of `configurable`. The default is "langgraph-js". */
+  namespace?: string | ((config: RunnableConfig) => string);
+  /** It precedes the thread ID in the name of each group. */
+  groupPrefix?: string;
   serde?: SerializerProtocol;
   /** The memory for the values of recent threads. The default is 256 MiB. */
   cacheBytes?: number;
@@ -59,8 +63,10 @@ export interface TiermemSaverOptions {
 /** Earlier checkpoints have their `Send`s only in the pending writes of their parent. */
 const FIRST_FORMAT_WITH_TASKS = 4;
 
+const LANGGRAPH_KEY = /^(__|(thread_id|checkpoint_(ns|id|map))$)/;
+
 const checkOptions = objectOf({
-  namespace: optional(checkName, "langgraph-js"),
+  ...createRoutingChecks<RunnableConfig>("langgraph-js"),
   serde: (_, serde) => serde as SerializerProtocol | undefined,
   cacheBytes: optional(checkInteger, 256 << 20),
 });
@@ -85,37 +91,41 @@ function matchesFilter(value: unknown, filter: unknown): boolean {
 /** A LangGraph checkpointer. A thread is one group, and a checkpoint stores only what is new. */
 export class TiermemSaver extends BaseCheckpointSaver {
   readonly #client: Client;
-  readonly #namespace: string;
+  readonly #selectNamespace: (config: RunnableConfig) => string;
+  readonly #isRouted: boolean;
+  readonly #groupPrefix: string;
   readonly #cache: ScopeCache;
   readonly #runs = new RunRegistry();
   readonly #codec = new ValueCodec(() => this.serde);
 
   constructor(client: Client, options: TiermemSaverOptions = {}) {
-    const { namespace, serde, cacheBytes } = checkOptions("options", options);
+    const { namespace, groupPrefix, serde, cacheBytes } = checkOptions("options", options);
     super(serde);
     this.#client = checkClient(client);
-    this.#namespace = namespace;
+    this.#selectNamespace = namespace;
+    this.#isRouted = typeof options.namespace === "function";
+    this.#groupPrefix = groupPrefix;
     this.#cache = new ScopeCache(cacheBytes);
   }
 
   async getTuple(config: RunnableConfig): Promise<CheckpointTuple | undefined> {
     const threadId = config.configurable?.thread_id;
     if (threadId === undefined) return undefined;
-    const group = this.#getGroup(threadId);
+    const group = this.#getGroup(config);
     const namespace = getNamespace(config);
     const run = this.#runs.startRun(config, group, namespace);
     const id = getId(config);
     const { read, tuple } = await retryConflicts(group, async (isRetry) => {
       if (run?.isRefused) return {};
       const reader = new ThreadReader(group);
-      const cached = this.#cache.getScope(group.name, namespace);
+      const cached = this.#cache.getScope(formatAddress(group), namespace);
       let read = await reader.readScope(namespace, id, cached);
       if (isRetry && id === undefined && run?.acceptsFence(read.fenceVersion) && !run.isOwner) {
         await run.becomeOwner(read);
         read = await reader.readScope(namespace, id, read.scope);
       }
       const { scope, stored } = read;
-      const tuple = stored && (await this.#loadTuple(reader, threadId, stored, scope));
+      const tuple = stored && (await this.#loadTuple(reader, config, stored, scope));
       if (stored)
         scope.recent = { id: stored.id, record: stored.record, byteCount: stored.byteCount };
       if (run?.acceptsFence(read.fenceVersion)) await run.claimScope(read, tuple?.metadata);
@@ -123,7 +133,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
     });
     if (run && !(read && run.acceptsFence(read.fenceVersion))) throw run.createConflictError();
     if (tuple) run?.checkpointIds.add(tuple.checkpoint.id);
-    if (read) this.#cache.storeScope(group.name, read.scope);
+    if (read) this.#cache.storeScope(formatAddress(group), read.scope);
     return tuple;
   }
 
@@ -140,12 +150,12 @@ export class TiermemSaver extends BaseCheckpointSaver {
     // In a replay, this is the first call of a subgraph, which `getTuple` then makes an owner.
     const run =
       threadId !== undefined && namespace
-        ? this.#runs.findRun(config, this.#getGroup(threadId), namespace)
+        ? this.#runs.findRun(config, this.#getGroup(config), namespace)
         : undefined;
-    for await (const name of threadId === undefined
-      ? this.#client.listGroups(this.#namespace)
-      : [threadId]) {
-      const reader = new ThreadReader(this.#getGroup(name), threadId !== undefined);
+    for await (const threadConfig of threadId === undefined
+      ? this.#listThreads(config)
+      : [config]) {
+      const reader = new ThreadReader(this.#getGroup(threadConfig), threadId !== undefined);
       try {
         for await (const stored of reader.listCheckpoints(
           namespace,
@@ -161,7 +171,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
             const configurable = { ...config.configurable, checkpoint_id: stored.id };
             await this.getTuple({ ...config, configurable });
           }
-          yield await this.#loadTuple(reader, name, stored);
+          yield await this.#loadTuple(reader, threadConfig, stored);
           if (--remainingCount <= 0) return;
         }
       } catch (error) {
@@ -182,13 +192,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
     const writer = this.#createWriter(config);
     const id = checkName("checkpoint.id", checkpoint.id);
     await writer.putCheckpoint(getId(config), checkpoint, metadata, newVersions);
-    return {
-      configurable: {
-        thread_id: config.configurable?.thread_id,
-        checkpoint_ns: getNamespace(config),
-        checkpoint_id: id,
-      },
-    };
+    return this.#createConfig(config, getNamespace(config), id);
   }
 
   async putWrites(
@@ -208,7 +212,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
    * fails with `ConflictError`.
    */
   async deleteThread(threadId: string): Promise<void> {
-    const group = this.#getGroup(threadId);
+    const group = this.#getGroup({ configurable: { thread_id: threadId } });
     // With the conditions, a delayed commit deletes no later turn.
     await retryConflicts(group, async (isRetry) => {
       const { version, objects } = await group.read([FENCE], { touch: false });
@@ -224,7 +228,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
       const isOwn = ({ name }: StoredObject) => fence !== undefined && isOwnName(name);
       await deleteOwnObjects(group, ifVersion, isOwn, false);
     });
-    this.#cache.dropData(group.name);
+    this.#cache.dropData(formatAddress(group));
   }
 
   /** Reads the ancestors in pages, and deserializes only the values of `channels`. */
@@ -234,7 +238,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
   }): Promise<Record<string, DeltaChannelHistory>> {
     const { config, channels } = options;
     if (channels.length === 0) return {};
-    const group = this.#getGroup(config.configurable?.thread_id);
+    const group = this.#getGroup(config);
     const reader = new ThreadReader(group);
     const [namespace, id] = [getNamespace(config), getId(config)];
     const { stored } = await reader.readScope(namespace, id);
@@ -263,13 +267,33 @@ export class TiermemSaver extends BaseCheckpointSaver {
     );
   }
 
-  #getGroup(threadId: unknown): Group {
+  #getGroup(config: RunnableConfig): Group {
+    const threadId = config.configurable?.thread_id;
     const name = Number.isSafeInteger(threadId) ? String(threadId) : threadId;
-    return this.#client.group(this.#namespace, checkName("configurable.thread_id", name));
+    const groupName = this.#groupPrefix + checkName("configurable.thread_id", name);
+    return this.#client.group(this.#selectNamespace(config), groupName);
+  }
+
+  /** Yields `config` with the ID of each thread in its namespace. */
+  async *#listThreads(config: RunnableConfig): AsyncGenerator<RunnableConfig> {
+    const [prefix, configurable] = [this.#groupPrefix, config.configurable ?? {}];
+    const namespace = this.#selectNamespace({ ...config, configurable });
+    for await (const name of this.#client.listGroups(namespace, { prefix })) {
+      const thread_id = name.slice(prefix.length);
+      if (thread_id) yield { ...config, configurable: { ...configurable, thread_id } };
+    }
+  }
+
+  /** The result selects the same tiermem namespace as `config`. */
+  #createConfig({ configurable = {} }: RunnableConfig, namespace: string, id: string) {
+    const entries = this.#isRouted ? Object.entries(configurable) : [];
+    const fields = Object.fromEntries(entries.filter(([key]) => !LANGGRAPH_KEY.test(key)));
+    const { thread_id } = configurable;
+    return { configurable: { ...fields, thread_id, checkpoint_ns: namespace, checkpoint_id: id } };
   }
 
   #createWriter(config: RunnableConfig): ScopeWriter {
-    const group = this.#getGroup(config.configurable?.thread_id);
+    const group = this.#getGroup(config);
     const namespace = getNamespace(config);
     const run = this.#runs.findRun(config, group, namespace);
     return new ScopeWriter(this.#client, this.#codec, this.#cache, group, namespace, run);
@@ -298,14 +322,12 @@ export class TiermemSaver extends BaseCheckpointSaver {
 
   async #loadTuple(
     reader: ThreadReader,
-    threadId: unknown,
+    config: RunnableConfig,
     stored: StoredCheckpoint,
     scope?: Scope,
   ): Promise<CheckpointTuple> {
     const { namespace, parentId, ...record } = stored.record;
-    const createConfig = (id: string) => ({
-      configurable: { thread_id: threadId, checkpoint_ns: namespace, checkpoint_id: id },
-    });
+    const createConfig = (id: string) => this.#createConfig(config, namespace, id);
     const checkpoint = await this.#codec.deserializeValue<Checkpoint>(record.checkpoint);
     const channels = record.channels.map(([channel, , tree]): [string, Tree<Part>] => [
       channel,

@@ -13,6 +13,7 @@ import {
 } from "@langchain/langgraph-checkpoint";
 import {
   checkClient,
+  createRoutingChecks,
   FORMAT,
   hasOverrides,
   MAX_COUNT,
@@ -39,8 +40,10 @@ import * as items from "./store-items.js";
 import { searchWithValues } from "./store-search.js";
 
 export interface TiermemStoreOptions {
-  /** The tiermem namespace. The default is "langgraph-js-store". */
-  namespace?: string;
+  /** The tiermem namespace, or a function of the first labels. The default is "langgraph-js-store". */
+  namespace?: string | ((labels: string[]) => string | undefined);
+  /** It precedes the labels in the name of each group. */
+  groupPrefix?: string;
   /** The embedding model and the fields for semantic search. */
   index?: IndexConfig;
 }
@@ -55,7 +58,7 @@ const GROUPS_PER_READ = 256;
 type Change = { name: string; put?: Put; searchFieldBytes: number };
 
 const checkOptions = objectOf({
-  namespace: optional(checkName, "langgraph-js-store"),
+  ...createRoutingChecks<string[]>("langgraph-js-store"),
   index: optional(
     objectOf({
       dims: checkPositiveInteger,
@@ -102,13 +105,15 @@ function splitCommits(changes: Change[]): Change[][] {
 export class TiermemStore extends BaseStore {
   readonly indexConfig: IndexConfig | undefined;
   readonly #client: Client;
-  readonly #namespace: string;
+  readonly #selectNamespace: (labels: string[]) => string;
+  readonly #groupPrefix: string;
 
   constructor(client: Client, options: TiermemStoreOptions = {}) {
     super();
-    const { namespace, index } = checkOptions("options", options);
+    const { namespace, groupPrefix, index } = checkOptions("options", options);
     this.#client = checkClient(client);
-    this.#namespace = namespace;
+    this.#selectNamespace = namespace;
+    this.#groupPrefix = groupPrefix;
     this.indexConfig = index;
   }
 
@@ -130,7 +135,7 @@ export class TiermemStore extends BaseStore {
     let isChanged = false;
     const outcomes = await Promise.allSettled(
       Array.from(changesByGroup, ([groupName, changes]) =>
-        runInOrder(this.#client, [this.#namespace, groupName], async () => {
+        runInOrder(this.#client, this.#getAddress(groupName), async () => {
           for (const commit of splitCommits([...changes.values()])) {
             await this.#commitChanges(groupName, commit);
             isChanged = true;
@@ -147,6 +152,18 @@ export class TiermemStore extends BaseStore {
     }
     if (error) throw error;
     return results as OperationResults<Operations>;
+  }
+
+  #getAddress(groupName: string): [namespace: string, name: string] {
+    return [this.#selectNamespace(items.parseLabels(groupName)), this.#groupPrefix + groupName];
+  }
+
+  /** Returns the address of the groups with `prefix`, whose namespace further labels cannot change. */
+  #getPrefixAddress(prefix: string): [namespace: string, prefix: string] {
+    const address = this.#getAddress(prefix);
+    if (address[0] === this.#getAddress(`${prefix}\0.`)[0]) return address;
+    const labels = JSON.stringify(items.parseLabels(prefix));
+    throw new InvalidArgumentError(`the prefix ${labels} is too short to select one namespace`);
   }
 
   /** Serializes, embeds and validates the values, so that an invalid one fails before any commit. */
@@ -188,7 +205,7 @@ export class TiermemStore extends BaseStore {
           attributeBytes,
         );
       }
-      validateObject([this.#namespace, groupName], name, change.put);
+      validateObject(this.#getAddress(groupName), name, change.put);
       changesByGroup.set(groupName, (changesByGroup.get(groupName) ?? new Map()).set(name, change));
     }
     return changesByGroup;
@@ -207,7 +224,7 @@ export class TiermemStore extends BaseStore {
   }
 
   async #commitChanges(groupName: string, changes: Change[]): Promise<void> {
-    const group = this.#client.group(this.#namespace, groupName);
+    const group = this.#client.group(...this.#getAddress(groupName));
     const selections = changes.map(({ name }) => ({ name, metadataOnly: true }));
     const mayEmptyGroup = changes.every((change) => !change.put);
     const ranges = mayEmptyGroup ? [{ limit: changes.length + 1, metadataOnly: true }] : [];
@@ -237,7 +254,7 @@ export class TiermemStore extends BaseStore {
   async #getItem({ namespace, key }: GetOperation): Promise<Item | null> {
     const [groupName, name] = [items.formatGroupName(namespace), items.formatItemName(key)];
     if (!groupName) return null;
-    const object = (await this.#client.group(this.#namespace, groupName).read([name])).objects[
+    const object = (await this.#client.group(...this.#getAddress(groupName)).read([name])).objects[
       name
     ];
     return object ? items.decodeItem(groupName, object) : null;
@@ -245,7 +262,7 @@ export class TiermemStore extends BaseStore {
 
   async #searchItems(operation: SearchOperation): Promise<SearchItem[]> {
     const { namespacePrefix, query, offset = 0, limit = 10 } = operation;
-    const prefix = items.formatGroupName(namespacePrefix);
+    const [namespace, prefix] = this.#getPrefixAddress(items.formatGroupName(namespacePrefix));
     const filter =
       operation.filter && Object.keys(operation.filter).length > 0
         ? items.convertFilter(operation.filter)
@@ -274,9 +291,9 @@ export class TiermemStore extends BaseStore {
         limit: 1,
         metadataOnly: true,
       };
-      (await this.#client.search(this.#namespace, options)).hits.forEach(checkDecidable);
+      (await this.#client.search(namespace, options)).hits.forEach(checkDecidable);
     }
-    const hits = await searchWithValues(this.#client, this.#namespace, {
+    const hits = await searchWithValues(this.#client, namespace, {
       ...selection,
       vector,
       filter: { value: {}, ...(filter && { $or: [filter.matching, filter.undecidable] }) },
@@ -290,7 +307,11 @@ export class TiermemStore extends BaseStore {
         `limit is ${limit}, but a search returns at most ${MAX_COUNT} items; use offset`,
       );
     }
-    return hits.map((hit) => ({ ...items.decodeItem(hit.group, hit), score: hit.score }));
+    const start = this.#groupPrefix.length;
+    return hits.map((hit) => ({
+      ...items.decodeItem(hit.group.slice(start), hit),
+      score: hit.score,
+    }));
   }
 
   async #listNamespaces(operation: ListNamespacesOperation): Promise<string[][]> {
@@ -302,26 +323,28 @@ export class TiermemStore extends BaseStore {
       ...(matchConditions.find(({ matchType }) => matchType === "prefix")?.path ?? []),
       "*",
     ];
-    const prefix = items.formatGroupName(path.slice(0, path.indexOf("*")));
+    const fixedPath = path.slice(0, path.indexOf("*"));
+    const [namespace, prefix] = this.#getPrefixAddress(items.formatGroupName(fixedPath));
     const found = new Set<string>();
     const candidates: string[] = [];
     const truncateName = (name: string) =>
       items.formatGroupName(items.parseLabels(name).slice(0, maxDepth));
     // A group with a TTL or a target outlives its last item.
     const addNonEmptyGroups = async (names: string[]) => {
-      const addresses = names.map((name) => [this.#namespace, name] as const);
+      const addresses = names.map((name) => this.#getAddress(name));
       const ranges = [{ prefix: items.ITEM_PREFIX, limit: 1, metadataOnly: true }];
       const snapshots = await this.#client.readMany(addresses, [], { ranges, touch: false });
       for (const [index, name] of names.entries()) {
         let objects = snapshots[index]?.ranges[0]?.objects ?? [];
         if (!objects.every(items.isItem)) {
-          const group = this.#client.group(this.#namespace, name);
+          const group = this.#client.group(...this.#getAddress(name));
           ({ objects } = await readInventory(group, { prefix: items.ITEM_PREFIX }));
         }
         if (objects.some(items.isItem)) found.add(truncateName(name));
       }
     };
-    for await (const name of this.#client.listGroups(this.#namespace, { prefix })) {
+    for await (const fullName of this.#client.listGroups(namespace, { prefix })) {
+      const name = fullName.slice(this.#groupPrefix.length);
       if (!items.isGroupName(name)) continue;
       const labels = items.parseLabels(name);
       if (!matchConditions.every((condition) => matchesCondition(labels, condition))) continue;

@@ -10,7 +10,7 @@ import {
   uuid5,
   WRITES_IDX_MAP,
 } from "@langchain/langgraph-checkpoint";
-import { retryConflicts, runInOrder } from "../adapter.js";
+import { formatAddress, retryConflicts, runInOrder } from "../adapter.js";
 import type { Client } from "../client.js";
 import type { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
@@ -109,12 +109,17 @@ export class ScopeWriter {
       );
       const splitValues = [...newValues, ...(await splitChannels(remaining))];
       const isLatest = await this.#isLatest(scope, checkpoint.id, Boolean(parent));
-      const plan = new CommitPlan(this.#cache.listEnclosingItems(this.#group.name, scope), {
-        scope: scope.prefix,
-        lengths: scope.logLengths,
-        items: scope.items,
-        parentRuns: (parent?.channels ?? []).flatMap(([, , tree]) => listParts(tree)).filter(isRun),
-      });
+      const plan = new CommitPlan(
+        this.#cache.listEnclosingItems(formatAddress(this.#group), scope),
+        {
+          scope: scope.prefix,
+          lengths: scope.logLengths,
+          items: scope.items,
+          parentRuns: (parent?.channels ?? [])
+            .flatMap(([, , tree]) => listParts(tree))
+            .filter(isRun),
+        },
+      );
       for (const [name, value] of splitValues)
         channels.push([name, versions.get(name) ?? null, plan.storeValue(value)]);
       const record = {
@@ -172,7 +177,9 @@ export class ScopeWriter {
       }
       if (scope && run?.acceptsFence(scope.fence.version) === false) scope = undefined;
       const plan = new CommitPlan(
-        scope ? [scope.items, ...this.#cache.listEnclosingItems(this.#group.name, scope)] : [],
+        scope
+          ? [scope.items, ...this.#cache.listEnclosingItems(formatAddress(this.#group), scope)]
+          : [],
       );
       const frame = layout.encodeFrame({
         taskId,
@@ -207,7 +214,7 @@ export class ScopeWriter {
   }
 
   #getCachedScope(): Scope | undefined {
-    return this.#cache.getScope(this.#group.name, this.#namespace);
+    return this.#cache.getScope(formatAddress(this.#group), this.#namespace);
   }
 
   /** `attemptCommit` throws a conflict that a retry can resolve, and returns a final one. */
@@ -306,6 +313,6 @@ export class ScopeWriter {
       for (const [offset, item] of items) scope.items.addItem(log, offset, item);
       scope.logLengths.set(log, (scope.logLengths.get(log) ?? 0) + items.size);
     }
-    this.#cache.storeScope(this.#group.name, scope);
+    this.#cache.storeScope(formatAddress(this.#group), scope);
   }
 }

@@ -7,6 +7,8 @@ import {
 import {
   checkClient,
   computeDigest,
+  createRoutingChecks,
+  formatAddress,
   readInventory,
   retryConflicts,
   runInOrder,
@@ -54,8 +56,10 @@ import { captureRunContexts, getCall, getRunContext } from "./run-context.js";
 import { createView, listUnseenItems, planInsertion, RunViews } from "./run-views.js";
 
 export interface TiermemSessionOptions {
-  /** The tiermem namespace. The default is "openai-agents-js". */
-  namespace?: string;
+  /** The tiermem namespace, or a function of the session ID. The default is "openai-agents-js". */
+  namespace?: string | ((sessionId: string) => string);
+  /** It precedes the session ID in the name of the group. */
+  groupPrefix?: string;
   /** For so long, `restoreItems` can restore an item that a call has removed. The default is a day. */
   removedItemTtlMs?: number;
 }
@@ -64,7 +68,7 @@ const DAY_MS = 24 * 60 * 60 * 1000;
 const logger = getLogger("tiermem");
 
 const checkOptions = objectOf({
-  namespace: optional(checkName, "openai-agents-js"),
+  ...createRoutingChecks<string>("openai-agents-js"),
   removedItemTtlMs: optional((name, value) => convertPositiveDuration(name, value) / 1000, DAY_MS),
 });
 
@@ -75,22 +79,23 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   protected readonly group: Group;
   protected readonly views: RunViews;
   readonly #client: Client;
+  readonly #sessionId: string;
   readonly #removedItemTtlMs: number;
   /** The runs whose next append starts with a compaction item, which a subclass may encrypt. */
   readonly #compactingRuns = new WeakSet<object>();
 
   constructor(sessionId: string, client: Client, options: TiermemSessionOptions = {}) {
-    checkName("sessionId", sessionId);
+    this.#sessionId = checkName("sessionId", sessionId);
     this.#client = checkClient(client);
-    const { namespace, removedItemTtlMs } = checkOptions("options", options);
+    const { namespace, groupPrefix, removedItemTtlMs } = checkOptions("options", options);
     this.#removedItemTtlMs = removedItemTtlMs;
-    this.group = client.group(namespace, sessionId);
-    this.views = new RunViews(JSON.stringify([this.group.namespace, sessionId]));
+    this.group = client.group(namespace(sessionId), groupPrefix + sessionId);
+    this.views = new RunViews(formatAddress(this.group));
     captureRunContexts(this, new.target !== TiermemSession);
   }
 
   async getSessionId(): Promise<string> {
-    return this.group.name;
+    return this.#sessionId;
   }
 
   /** Returns the newest `limit` items, or all, oldest first. */

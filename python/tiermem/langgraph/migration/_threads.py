@@ -35,7 +35,7 @@ from .. import _tags as tags
 from .._fence import Fence
 from .._pending_writes import decode_writes
 from .._reads import create_config
-from .._saver import TiermemSaver, _resolve_config
+from .._saver import TiermemSaver, _get_thread, _resolve_config
 from .._writers import Origin, WriterRegistry
 from ._ledger import GROUP_NAME, Entry, Ledger, describe_restore_conflict, format_entry_name
 from ._serde import compute_digest, create_plain_serializer, restore_floats
@@ -340,7 +340,7 @@ class ThreadImport:
         last_access_time = self._read_last_access_time()
         saver = self._create_saver(last_access_time)
         target, name = (
-            saver._namespace.get_group(self._thread_id),
+            _get_thread(saver, self._thread_id),
             format_entry_name(self._thread_id),
         )
         puts = fence.create_successor(is_import=True).encode()
@@ -365,7 +365,7 @@ class ThreadImport:
             serde = create_plain_serializer(serde)
         client = self._ledger.client
         saver = TiermemSaver(client, serde=serde)
-        saver._namespace = _ImportNamespace(client, self._ledger.namespace, last_access_time)
+        saver._router.fixed = _ImportNamespace(client, self._ledger.namespace, last_access_time)
         saver._writers = WriterRegistry(Origin.MIGRATION)
         return saver
 
