@@ -24,6 +24,7 @@ use tonic::transport::{self, ClientTlsConfig, Endpoint};
 use crate::checksum::{CallChecksum, create_mismatch_status};
 use crate::locks::Mutex;
 use crate::progress_body::{ProgressBody, RecordProgress};
+use crate::receive_window::enlarge_receive_window;
 use crate::socket_monitor::SocketMonitor;
 use crate::{Error, Result};
 
@@ -111,8 +112,10 @@ impl ChannelFactory {
         connector.set_connect_timeout(endpoint.get_connect_timeout());
         let socket = SocketMonitor::default();
         let monitor = socket.clone();
-        let connector = tower::ServiceExt::map_response(connector, move |stream: TokioIo<_>| {
-            TokioIo::new(monitor.register_socket(stream.into_inner()))
+        let connector = tower::ServiceExt::map_result(connector, move |result| {
+            let stream = TokioIo::into_inner(result?);
+            enlarge_receive_window(&stream)?;
+            Ok::<_, tower::BoxError>(TokioIo::new(monitor.register_socket(stream)))
         });
         let authorization = self.authorization.clone();
         Channel {

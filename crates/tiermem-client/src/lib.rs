@@ -47,6 +47,7 @@ mod pipeline;
 mod placement;
 mod progress_body;
 mod read;
+mod receive_window;
 mod request_id;
 mod requirement;
 mod response_tracker;
