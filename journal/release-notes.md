@@ -150,7 +150,7 @@ That activates cluster version 6. Until then, you can roll back. Then upgrade th
 
 ## Format 5 (f5579644)
 
-This release has only fixes. [journal/](../journal) has a file for each bug, and the manual lists the [open ones](../README.md#known-issues).
+This release has only fixes. [journal/](../journal) has a file for each bug, and the manual lists the [open ones](../docs/reference/known-issues.md).
 
 ### Upgrade from format 4
 

@@ -21,7 +21,7 @@ def pytest_addoption(parser):
 
 def read_open_bug_ids():
     """Returns the IDs in the table of known issues."""
-    page = (CHECKOUT / "README.md").read_text()
+    page = (CHECKOUT / "docs/reference/known-issues.md").read_text()
     return set(re.findall(r"^\| ([A-Z]+-\d+) \|", page, re.MULTILINE))
 
 

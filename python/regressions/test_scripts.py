@@ -66,7 +66,7 @@ def test_script(
     if is_fixed:
         assert exit_code == 0, f"the logs are in {log_directory}"
     elif exit_code == 1:
-        pytest.xfail("listed in the known issues of README.md")
+        pytest.xfail("listed in docs/reference/known-issues.md")
     elif is_deterministic:
         pytest.fail(f"exit code {exit_code}, expected 1; if it is fixed, update the known issues")
     else:
