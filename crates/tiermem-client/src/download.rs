@@ -95,18 +95,6 @@ impl PartReader {
     }
 }
 
-pub(crate) async fn read_whole(
-    attempt: Attempt,
-    request: &ReadRequest,
-) -> Result<ReadResponse, Failure> {
-    if attempt.can_use_pipeline()
-        && let Some(response) = attempt.send_pipelined_read(request.clone()).await?
-    {
-        return Ok(response);
-    }
-    Box::pin(read_streamed(attempt, request)).await
-}
-
 async fn read_streamed(attempt: Attempt, request: &ReadRequest) -> Result<ReadResponse, Failure> {
     let (mut response, mut reader) = PartReader::open(attempt, request).await?;
     if std::mem::take(&mut response.streamed) {
@@ -130,6 +118,22 @@ async fn read_streamed(attempt: Attempt, request: &ReadRequest) -> Result<ReadRe
 }
 
 impl Client {
+    /// One attempt of a read of the group `target`.
+    pub(crate) async fn read_whole(
+        &self,
+        attempt: Attempt,
+        target: Target<'_>,
+        request: &ReadRequest,
+    ) -> Result<ReadResponse, Failure> {
+        if attempt.can_use_pipeline()
+            && let Some(response) =
+                self.send_pipelined_read(&attempt, target, request.clone()).await?
+        {
+            return Ok(response);
+        }
+        Box::pin(read_streamed(attempt, request)).await
+    }
+
     /// Reads one version of a group into memory. The response is never `streamed`.
     pub fn read(&self, request: ReadRequest) -> BoxFuture<'_, Result<ReadResponse>> {
         Box::pin(async move {
@@ -144,7 +148,8 @@ impl Client {
                 {
                     Box::pin(self.read_through_seed(route, target, request)).await?
                 } else {
-                    self.call(target, state, |attempt| read_whole(attempt, request)).await?
+                    self.call(target, state, |attempt| self.read_whole(attempt, target, request))
+                        .await?
                 };
                 self.write_history.lock().observe_version(&key, response.version);
                 return Ok(response);

@@ -44,10 +44,14 @@ mod listing;
 pub mod locks;
 mod peer;
 mod pipeline;
+mod pipelined_read;
 mod placement;
 mod progress_body;
+mod query_log;
 mod read;
 mod receive_window;
+#[doc(hidden)]
+pub mod read_quorum;
 mod request_id;
 mod requirement;
 mod response_tracker;

@@ -4,7 +4,7 @@
 //! node that was never reachable causes no unknown outcome.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use tiermem_proto::api::memory_client::MemoryClient;
@@ -117,6 +117,8 @@ pub(crate) struct Peer {
     activity_time: ActivityTime,
     /// Each [`InterruptedCall`] holds one reference.
     interrupted_calls: Arc<()>,
+    /// The reads that would have sent it a term query, but found no responsive stream.
+    pub voter_miss_count: AtomicU32,
 }
 
 /// A call that is retried because its connection to a peer was replaced.
@@ -165,6 +167,7 @@ impl Peer {
             state: Mutex::default(),
             activity_time: ActivityTime::default(),
             interrupted_calls: Arc::default(),
+            voter_miss_count: AtomicU32::new(0),
         })
     }
 

@@ -42,6 +42,12 @@ pub(crate) enum Failure {
     Aborted(Error),
 }
 
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Rejected(error)
+    }
+}
+
 impl Failure {
     /// The delay before the next attempt. The first retry usually follows a hint, so it is
     /// immediate unless the node asks for a delay.

@@ -5,6 +5,7 @@
 
 mod first_read;
 mod identity;
+mod voters;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -16,9 +17,10 @@ use tiermem_proto::codec::version::ClusterVersion;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use self::voters::QueryBudget;
 use crate::channel::ChannelFactory;
 use crate::import_window::ImportWindows;
-use crate::locks::RwLock;
+use crate::locks::{Mutex, RwLock};
 use crate::peer::{Connection, Peer, ProbeFailure};
 use crate::shard_map::{ShardMap, Target};
 use crate::{Error, Result};
@@ -124,6 +126,7 @@ pub(crate) struct Router {
     allows_forwarding: bool,
     state: RwLock<RouterState>,
     probe_finished: Notify,
+    query_budget: Mutex<QueryBudget>,
 }
 
 impl Router {
@@ -146,6 +149,7 @@ impl Router {
             allows_forwarding,
             state: state.into(),
             probe_finished: Notify::new(),
+            query_budget: Mutex::new(QueryBudget::new(Instant::now())),
         })
     }
 

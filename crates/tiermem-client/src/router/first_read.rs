@@ -15,7 +15,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::{Route, Router};
 use crate::api::{ReadRequest, ReadResponse};
 use crate::call::{Attempt, STALL_THRESHOLD};
-use crate::download::read_whole;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, ErrorKind, Result};
@@ -54,7 +53,7 @@ impl Client {
     ) -> Result<ReadResponse> {
         let start = Instant::now();
         let attempt = self.create_attempt(route, None, start + self.options.timeout);
-        let mut seed_read = pin!(read_whole(attempt.clone(), request).fuse());
+        let mut seed_read = pin!(self.read_whole(attempt.clone(), target, request).fuse());
         tokio::select! {
             biased;
             result = &mut seed_read => if let Ok(response) = result {
@@ -68,7 +67,9 @@ impl Client {
             || attempt.progress.lock().last_time.unwrap_or(start) + self.options.timeout;
         let deadline = get_deadline();
         let state = RetryState::new(Semantics::Read, None);
-        let call = self.call_until(target, state, deadline, |attempt| read_whole(attempt, request));
+        let call = self.call_until(target, state, deadline, |attempt| {
+            self.read_whole(attempt, target, request)
+        });
         let error = tokio::select! {
             biased;
             Ok(response) = &mut seed_read => return Ok(response),

@@ -1,0 +1,77 @@
+//! A small read on the pipeline, with the term queries that save the round of its leader.
+
+use std::sync::atomic::Ordering;
+
+use tokio::time::Instant;
+
+use crate::api::pipeline_request::Call;
+use crate::api::pipeline_response::Result as CallResult;
+use crate::api::{PipelineRequest, ReadRequest, ReadResponse, TermQuery, TermReport};
+use crate::call::Attempt;
+use crate::pipeline::{ResponseReceiver, convert_failure};
+use crate::read_quorum::{Queries, confirm_result};
+use crate::retry::Failure;
+use crate::shard_map::Target;
+use crate::window::CallKind;
+use crate::{Client, Error};
+
+async fn receive_voter_reply(receiver: ResponseReceiver) -> Option<TermReport> {
+    match receiver.await.ok()?.ok()?.result? {
+        CallResult::TermReport(report) => Some(report),
+        _ => None,
+    }
+}
+
+impl Client {
+    /// Reads the group `target`. Returns `None` if the read is too large or too slow for the pipeline.
+    pub(crate) async fn send_pipelined_read(
+        &self,
+        attempt: &Attempt,
+        target: Target<'_>,
+        request: ReadRequest,
+    ) -> Result<Option<ReadResponse>, Failure> {
+        let (route, leader) = (&attempt.route, &attempt.route.connection);
+        let permit = attempt.wait_for_window(CallKind::Read).await?;
+        let voters = self.router.select_voters(target, route);
+        let (call, accepts_condition) = (Some(Call::Read(request)), voters.is_some());
+        let request = PipelineRequest { call, accepts_condition, ..Default::default() };
+        let receiver = attempt.queue_request(request).await;
+        let query_quorum = |shard_id| {
+            let receiver = leader.send_term_query(TermQuery { shard_id, needs_quorum: true });
+            async move {
+                match attempt.receive_response(receiver).await?.result {
+                    Some(CallResult::TermReport(report)) => Ok(report),
+                    result => Err(convert_failure(result)),
+                }
+            }
+        };
+        let queries = voters.map(|voters| {
+            let query = TermQuery { shard_id: voters.shard_id, needs_quorum: false };
+            let receivers = voters.connections.iter().map(|voter| voter.send_term_query(query));
+            Queries {
+                quorum_reply: voters.needs_quorum_query().then(|| query_quorum(voters.shard_id)),
+                voter_replies: receivers.map(receive_voter_reply).collect(),
+                hedge_time: Instant::now() + 2 * voters.round_trip_time,
+            }
+        });
+        let response = attempt.receive_response(receiver).await?;
+        permit.record_result(response.result.as_ref());
+        leader.pipeline.is_node_busy.store(response.is_busy, Ordering::Relaxed);
+        let result = match response.result {
+            Some(CallResult::Read(response)) => Ok(response),
+            result => Err(convert_failure(result)),
+        };
+        let response = match (queries, response.condition) {
+            (_, None) => result,
+            (Some(queries), condition) => {
+                let query_again = |shard_id| {
+                    self.router.record_unconfirmed_read(route);
+                    query_quorum(shard_id)
+                };
+                Box::pin(confirm_result(result, condition, queries, query_again)).await
+            }
+            (None, Some(_)) => Err(Error::internal("a read had an unrequested condition").into()),
+        }?;
+        Ok(Some(response).filter(|response| !response.streamed))
+    }
+}
