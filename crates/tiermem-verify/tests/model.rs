@@ -19,6 +19,7 @@ const RESTART_BOUNDS: restart::Bounds = restart::Bounds {
     initial_core: false,
     outgoing_core: false,
     initial_joint: false,
+    client_reads: false,
 };
 const REPLACEMENT_BOUNDS: restart::Bounds =
     restart::Bounds { entries: 2, older_disks_only: true, replacement: true, ..RESTART_BOUNDS };
@@ -308,5 +309,37 @@ fn early_apply_is_safe_and_needs_each_of_its_rules() {
     for (rule, expected) in cases {
         let report = check_early_apply(Some(rule));
         assert!(report.counterexamples.contains_key(expected), "without {rule:?}: {report:#?}");
+    }
+}
+
+#[test]
+fn client_quorum_is_safe_with_restarts_cores_and_replacements() {
+    let reads = restart::Bounds { client_reads: true, ..RESTART_BOUNDS };
+    let older_disk = restart::Bounds { data_losses: 1, older_disks_only: true, ..reads };
+    let joint = restart::Bounds { replacement: true, initial_joint: true, ..older_disk };
+    let core = restart::Bounds { initial_core: true, core: true, ..older_disk };
+    assert_safe(&[reads, joint, core].map(|bounds| check_restart(bounds, None)));
+    for (rule, bounds) in [
+        (restart::Rule::RecoveringReadConfirmation, older_disk),
+        (restart::Rule::OwnCommitBeforeRead, older_disk),
+    ] {
+        let report = check_restart(bounds, Some(rule));
+        assert!(report.counterexamples.contains_key(restart::NO_STALE_READ), "rule: {rule:?}");
+    }
+}
+
+#[test]
+fn term_queries_are_safe_and_need_each_of_their_rules() {
+    use tiermem_verify::model::term_queries::{NO_STALE_READ, Rule, TermQueryModel};
+    let check_term_queries = |removed_rule| {
+        check_model(TermQueryModel { removed_rule }, SearchOrder::BreadthFirst, THREAD_COUNT)
+    };
+    assert_safe(&[check_term_queries(None)]);
+    for rule in <Rule as clap::ValueEnum>::value_variants() {
+        let report = check_term_queries(Some(*rule));
+        assert!(
+            report.counterexamples.contains_key(NO_STALE_READ),
+            "without {rule:?}: {report:#?}"
+        );
     }
 }

@@ -40,7 +40,12 @@ fn seed_replays_exactly() {
 #[test]
 fn seed_with_all_shapes_replays_exactly() {
     let shape = RunShape {
-        call_mix: CallMix { stream_rate: 0.5, pipeline_rate: 0.5, cancellation_rate: 0.2 },
+        call_mix: CallMix {
+            stream_rate: 0.5,
+            pipeline_rate: 0.5,
+            term_query_rate: 0.5,
+            cancellation_rate: 0.2,
+        },
         burst_client_count: 64,
         has_large_values: true,
         has_range_reads: true,

@@ -43,6 +43,8 @@ pub struct TimeShares {
     /// The mean number of calls and steps that wait for each resource of the admission control.
     queue_lengths: BTreeMap<String, f64>,
     rejections_per_second: BTreeMap<String, f64>,
+    /// The steps of `tiermem_read_confirmations_total`.
+    read_confirmations_per_second: BTreeMap<String, f64>,
     requests: BTreeMap<String, RequestTimes>,
     /// The requests above `monitoring.slow_request_threshold`.
     slow_requests: BTreeMap<String, RequestTimes>,
@@ -138,6 +140,7 @@ impl TimeShares {
             background_wait_shares: rates.select_rates("background_us/", 1e6),
             queue_lengths: rates.select_rates("queue_us/", 1e6),
             rejections_per_second: rates.select_rates("rejections/", 1.0),
+            read_confirmations_per_second: rates.select_rates("read_confirmations/", 1.0),
             requests: rates.describe_requests("requests"),
             slow_requests: rates.describe_requests("slow_requests"),
         }
@@ -211,6 +214,7 @@ impl fmt::Display for TimeShares {
         )?;
         write_row("length of queues", format_rates(&self.queue_lengths))?;
         write_row("rejections/s", format_rates(&self.rejections_per_second))?;
+        write_row("read confirmations/s", format_rates(&self.read_confirmations_per_second))?;
         for (prefix, requests) in [("", &self.requests), ("slow ", &self.slow_requests)] {
             for (operation, RequestTimes { requests_per_second, mean_ms, stage_shares }) in requests
             {

@@ -77,7 +77,10 @@ impl Replica {
         }
         let mut instances = (membership.voters.iter())
             .filter(|node| **node != self.options.node && !self.lost.contains_key(node))
-            .filter(|node| self.is_peer_active(**node))
+            .filter(|node| {
+                self.is_peer_active(**node)
+                    || is_planted(Bug::RecoveringTermState) && self.peers.contains_key(node)
+            })
             .map(|node| self.peers[node].instance);
         let voter_instances = std::array::from_fn(|_| instances.next());
         let has_quorum = voter_instances.iter().flatten().count() >= VOTER_COUNT / 2;

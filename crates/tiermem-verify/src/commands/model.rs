@@ -9,6 +9,7 @@ use tiermem_verify::model::early_apply::{self, EarlyApplyModel};
 use tiermem_verify::model::membership::{self, MembershipModel};
 use tiermem_verify::model::one_round::{self, OneRoundModel};
 use tiermem_verify::model::restart::{self, RestartModel};
+use tiermem_verify::model::term_queries::{self, TermQueryModel};
 use tiermem_verify::model::{Report, SearchOrder, check_model};
 
 #[derive(clap::Args)]
@@ -66,13 +67,19 @@ enum ModelCommand {
         #[arg(long, value_name = "RULE", help_heading = "Variants")]
         without: Option<early_apply::Rule>,
     },
+    /// Checks a read whose client counts the terms of the voters.
+    TermQueries {
+        /// Removes a rule, to show the counterexample that it prevents.
+        #[arg(long, value_name = "RULE", help_heading = "Variants")]
+        without: Option<term_queries::Rule>,
+    },
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let parse_defaults = |name| clap::Parser::parse_from(["model", name]);
     let commands = match arguments.model {
         Some(command) => vec![command],
-        None => ["restart", "membership", "cutover", "one-round", "early-apply"]
+        None => ["restart", "membership", "cutover", "one-round", "early-apply", "term-queries"]
             .map(parse_defaults)
             .to_vec(),
     };
@@ -95,6 +102,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             }
             ModelCommand::EarlyApply { bounds, without } => {
                 check_model(EarlyApplyModel::new(bounds, without)?, order, thread_count)
+            }
+            ModelCommand::TermQueries { without } => {
+                check_model(TermQueryModel { removed_rule: without }, order, thread_count)
             }
         };
         let Report { state_count, max_depth, counterexamples, unreached_properties } = report;

@@ -1,10 +1,11 @@
-//! Exhaustive checks of five bounded models, with `stateright`.
+//! Exhaustive checks of six bounded models, with `stateright`.
 //!
 //! - [`restart`]: elections, commits and reads under restarts with a current, older or empty disk.
 //! - [`membership`]: the same faults across successive replacements and a split.
 //! - [`cutover`]: migration attempts and the deletion of files, on the production state machine.
 //! - [`one_round`]: a commit whose payload is attached to its entry.
 //! - [`early_apply`]: a leader that applies committed entries before its own disk has them.
+//! - [`term_queries`]: a read whose client counts the terms of the voters.
 //!
 //! Each model has variants without one rule. Their counterexamples show that the check can fail.
 
@@ -13,6 +14,7 @@ pub mod early_apply;
 pub mod membership;
 pub mod one_round;
 pub mod restart;
+pub mod term_queries;
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::FutureExt;
 use rand::Rng;
 use tiermem_node::NodeService;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Result, api};
@@ -95,12 +96,21 @@ impl SimulatedClient {
     /// an effect without saying so.
     async fn call<T, F>(
         &self,
-        handler: impl FnOnce(Arc<NodeService>) -> F + Clone + Send + 'static,
+        handler: impl FnOnce(Arc<NodeService>) -> F + Clone + Send + Sync + 'static,
     ) -> (Result<T>, bool)
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        self.retry_attempts(|target| self.cluster.call_node(None, target, handler.clone())).await
+    }
+
+    /// As [`Self::call`]. `run_attempt` receives the index of a machine, and returns `None` if its
+    /// connection fails.
+    async fn retry_attempts<T, F: Future<Output = Option<Result<T>>>>(
+        &self,
+        run_attempt: impl Fn(usize) -> F,
+    ) -> (Result<T>, bool) {
         let (start, mut timeout, mut is_unknown) =
             (Instant::now(), self.first_attempt_timeout, false);
         // At the timeout, it explains more than the redirection of the node that happens to be asked last.
@@ -109,8 +119,7 @@ impl SimulatedClient {
             // The network may deliver a request twice, and the other copy may succeed.
             is_unknown |= self.cluster.network.lock().duplication_rate > 0.0;
             let target = self.target.load(Ordering::Relaxed);
-            let attempt = self.cluster.call_node(None, target, handler.clone());
-            let error = match tokio::time::timeout(timeout, attempt).await {
+            let error = match tokio::time::timeout(timeout, run_attempt(target)).await {
                 Ok(Some(Ok(response))) => return (Ok(response), is_unknown),
                 Ok(Some(Err(error))) => error,
                 Ok(None) => Error::new(ErrorKind::OutcomeUnknown, "the connection failed"),
@@ -161,6 +170,15 @@ impl Store for SimulatedClient {
 
     async fn read(&self, request: api::ReadRequest) -> Result<api::ReadResponse> {
         let gateway = self.gateway.clone();
+        let rate = gateway.as_ref().map_or(0.0, |gateway| gateway.call_mix.term_query_rate);
+        if rate > 0.0 && self.cluster.random.lock().random_bool(rate) {
+            let read =
+                |target| self.cluster.read_with_term_queries(target, request.clone()).map(Some);
+            let response = Box::pin(self.retry_attempts(read)).await.0?;
+            if !response.streamed {
+                return Ok(response);
+            }
+        }
         let call = move |service: Arc<NodeService>| async move {
             match gateway {
                 Some(gateway) => Box::pin(gateway.serve_read(&service, &request)).await,

@@ -32,6 +32,7 @@ mod restore;
 mod shape;
 mod slow_machines;
 mod splits;
+mod term_queries;
 mod traffic;
 mod ttl_audit;
 mod upgrade;
@@ -55,6 +56,7 @@ pub use random_run::{RunSummary, run_seed, run_seed_with_shape};
 pub use restore::Disaster;
 pub use shape::{CallMix, RunShape};
 pub use slow_machines::Slowdown;
+pub use term_queries::{Answer, VoterChoice, answer_read};
 use tiermem_proto::fault;
 
 /// A scenario that takes more simulated time is stuck.

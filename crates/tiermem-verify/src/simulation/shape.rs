@@ -10,6 +10,8 @@ pub struct CallMix {
     pub stream_rate: f64,
     /// The share of reads that try the pipeline first.
     pub pipeline_rate: f64,
+    /// The share of reads whose client counts the terms of the voters.
+    pub term_query_rate: f64,
     /// The share of attempts whose handler is dropped at a random suspension point.
     pub cancellation_rate: f64,
 }
@@ -53,6 +55,7 @@ impl RunShape {
         let call_mix = CallMix {
             stream_rate: if has_large_values { 0.7 } else { choose([0.0, 0.0, 0.1, 0.6]) },
             pipeline_rate: choose([0.0, 0.5, 1.0, 1.0]),
+            term_query_rate: if seed % 37 % 2 == 1 { 0.8 } else { 0.0 },
             cancellation_rate: choose([0.0, 0.0, 0.1, 0.4]),
         };
         let burst_client_count = [16, 32, 64, 64][random.random_range(0..4)];

@@ -52,6 +52,7 @@ mod stop_advice;
 mod target_changes;
 mod tenant_isolation;
 mod tenants;
+mod term_queries;
 mod token_limits;
 mod unequal_nodes;
 mod unlocated_backlog;

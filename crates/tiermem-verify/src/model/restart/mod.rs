@@ -14,6 +14,7 @@
 //!
 //! [`compute_extended_quorum_value`]: tiermem_consensus::quorum::compute_extended_quorum_value
 
+mod client_reads;
 mod quorums;
 mod state;
 mod transitions;
@@ -72,6 +73,9 @@ pub struct Bounds {
     /// Starts with the committed joint configuration of the replacement.
     #[arg(long, requires = "replacement")]
     pub initial_joint: bool,
+    /// Lets the client confirm each read by the terms of the voters, instead of the leader.
+    #[arg(long)]
+    pub client_reads: bool,
 }
 
 /// A rule that a variant removes.
@@ -103,6 +107,10 @@ pub enum Rule {
     AppendedCoreEnd,
     /// A quorum needs two voters of a core until its end is applied.
     AppliedCoreEnd,
+    /// A client confirms no read in a joint configuration, with a core, or during a change of either.
+    PlainClientQuorum,
+    /// A leader answers no read before it has committed in its term.
+    OwnCommitBeforeRead,
 }
 
 /// The model of one Raft group.

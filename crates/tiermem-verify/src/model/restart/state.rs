@@ -189,6 +189,8 @@ pub(super) struct History {
     pub committed: Log,
     /// The election whose leader began a read without all committed entries.
     pub stale_reader: Option<u8>,
+    /// Once that leader has answered without a round, the configuration whose voters it has named.
+    pub answer_configuration: Option<Configuration>,
     pub is_stale_read_served: bool,
     pub restart_count: u8,
     pub data_loss_count: u8,

@@ -35,7 +35,9 @@ pub enum Action {
     ApplyConfiguration { election: u8 },
     /// The leader begins a read although it lacks a committed entry.
     BeginRead { election: u8 },
-    /// Answers the heartbeat of that read.
+    /// The leader answers that read without a round.
+    AnswerRead { election: u8 },
+    /// Answers the heartbeat of that read, or the term query of its client.
     ConfirmRead { replica: usize },
     /// Begins a new boot.
     Restart { replica: usize, disk: Disk },
@@ -110,7 +112,14 @@ impl RestartModel {
         if state.get_last_entry(committed).last_change > record.applied_change {
             actions.push(Action::ApplyConfiguration { election });
         }
-        if has_committed
+        if self.bounds.client_reads
+            && history.stale_reader == Some(election)
+            && history.answer_configuration.is_none()
+            && self.may_answer_read(state, election)
+        {
+            actions.push(Action::AnswerRead { election });
+        }
+        if (has_committed || !self.has_rule(Rule::OwnCommitBeforeRead))
             && history.stale_reader.is_none()
             && !record.committed.includes(history.committed)
         {
@@ -192,7 +201,7 @@ impl RestartModel {
                     election,
                     entry,
                 }));
-                if state.history.stale_reader == Some(election) && state.is_running(election) {
+                if state.history.stale_reader == Some(election) && is_awaited(state, election) {
                     actions.push(Action::ConfirmRead { replica: index });
                 }
             }
@@ -260,6 +269,7 @@ impl RestartModel {
                 self.count_replies(state, election);
             }
             Action::BeginRead { election } => history.stale_reader = Some(election),
+            Action::AnswerRead { election } => self.answer_read(state, election),
             Action::ConfirmRead { replica } => {
                 let election = history.stale_reader.expect("a read has begun");
                 let replica = &mut state.replicas[replica];
@@ -288,6 +298,7 @@ impl RestartModel {
                 replica.is_removed = true;
             }
         }
+        state.history.is_stale_read_served |= self.is_answer_accepted(state);
         activate_replicas(state);
         self.discard_unused_replies(state);
     }
@@ -365,6 +376,7 @@ impl RestartModel {
                 && has_quorum(*entry, &|replica| replica.acknowledgements[index])
         });
         let is_read_confirmed = state.history.stale_reader == Some(election)
+            && !self.bounds.client_reads
             && has_quorum(1, &|replica| replica.read_confirmation);
         let history = &mut state.history;
         if let Some(entry) = committed_entry {
@@ -387,6 +399,8 @@ impl RestartModel {
                 let log = if record.is_won { record.log } else { Log::INITIAL };
                 state.history.elections[index] = Election { log, applied_change: 0, ..record };
             }
+            let is_read_abandoned =
+                state.history.stale_reader == Some(election) && !is_awaited(state, election);
             for replica in &mut state.replicas {
                 if (record.is_won || !is_running) && !self.tracks_origins() {
                     replica.votes[index] = Replies::default();
@@ -397,12 +411,17 @@ impl RestartModel {
                         *entry = 0;
                     }
                 }
-                if !is_running && state.history.stale_reader == Some(election) {
+                if is_read_abandoned {
                     replica.read_confirmation = Replies::default();
                 }
             }
         }
     }
+}
+
+/// Whether the leader of `election`, or the client that has its answer, still counts confirmations.
+fn is_awaited(state: &State, election: u8) -> bool {
+    state.is_running(election) || state.history.answer_configuration.is_some()
 }
 
 fn add_entry(history: &mut History, election: u8, is_change: bool) -> &mut Entry {
