@@ -135,6 +135,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Repairing a lost node](design/parallel-repair.md)
 - [Slow nodes](design/slow-nodes.md)
 - [Stalled disks](design/stalled-disks.md)
+- [A read in one round trip](design/one-round-trip-reads.md)
 - [The balancer](design/balancer.md)
 - [Splitting shards online](design/splits.md)
 - [`status` shortly after a split](design/split-status-race.md)

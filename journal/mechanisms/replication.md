@@ -100,6 +100,8 @@ A late attachment also goes to the lazy voters if it lacks only the write of the
 For a read of up to 1 MiB that does not need the archive, steps 2 and 3 run during step 1. They are repeated
 if the group differs in the confirmed snapshot.
 
+A native client may replace step 1 with [term queries](../design/one-round-trip-reads.md), which has their rules and thresholds.
+
 If all copies of a payload have gone, the read looks the same ID up again. If the version has been
 collected, the read restarts. A streamed read asks the holders to keep its files until it ends, or
 until the client has not read from it for 1 to 10 minutes.

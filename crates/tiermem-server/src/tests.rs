@@ -36,6 +36,7 @@ mod slow_clients;
 #[cfg(debug_assertions)]
 mod split_prefetch;
 mod split_searches;
+mod term_queries;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 

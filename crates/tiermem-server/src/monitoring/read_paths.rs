@@ -71,7 +71,7 @@ impl ReadPathMetrics {
         self.counters[2 + usize::from(needs_quorum)].inc();
     }
 
-    pub(super) fn list_counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+    pub fn list_counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
         STEPS.into_iter().zip(self.counters.iter().map(IntCounter::get))
     }
 
