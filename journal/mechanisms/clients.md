@@ -7,7 +7,8 @@ These are the internal rules and thresholds behind the manual's pages on [errors
 When a call is unanswered for 200 ms, the client asks the other replicas who leads, and resends the call only if the leader has changed or has stopped responding. To forward a call, it prefers
 a node that is in contact with the leader, and it resends a call whose node has lost that contact.
 
-A client with fewer than five endpoints sends its first read to one of them at once, which forwards it. It tries the others after 20 ms.
+A new client connects to one random endpoint, and sends it the first read at once, which that node forwards. It then connects only to the leader of each shard that it uses.
+If one of those nodes fails or takes 50 ms, it tries the other endpoints or replicas.
 
 A request ID counts for one group or namespace. A retry may be streamed or not, and the order of its names may differ.
 

@@ -254,6 +254,13 @@ impl Peer {
         self.state.lock().probe_start.is_some_and(|time| time.elapsed() < FAILURE_REPORT_TTL)
     }
 
+    /// Whether no probe has ended, and none has been running for `max_duration`.
+    pub fn is_untried(&self, max_duration: Duration) -> bool {
+        let state = self.state.lock();
+        state.finished_probe_start.is_none()
+            && state.probe_start.is_none_or(|time| time.elapsed() < max_duration)
+    }
+
     /// Whether the peer has reported that it cannot forward calls to `node_id`.
     pub fn reports_unreachable(&self, node_id: u32) -> bool {
         self.state.lock().unreachable_node_ids.contains(&node_id)

@@ -260,7 +260,9 @@ impl Router {
                     self.describe_problems(Target::Seed)
                 )));
             }
-            self.probe_target(target, PROBE_INTERVAL);
+            if !self.probe_first_choice(target) {
+                self.probe_target(target, PROBE_INTERVAL);
+            }
             let _ = timeout(PROBE_INTERVAL, probe_finished).await;
         }
     }
@@ -344,6 +346,20 @@ impl Router {
             .then(|| format!("{} lost the leadership before it replied", peer.address))
     }
 
+    /// Probes only the node that `target` most likely needs: one seed without a map, and then the presumed
+    /// or preferred leader. Returns false once that node has had one `PROBE_INTERVAL` or a result.
+    fn probe_first_choice(self: &Arc<Self>, target: Target<'_>) -> bool {
+        let state = self.state.read();
+        let peer = match (target, state.map.find_shard(target)) {
+            (Target::AnyNode | Target::Seed, _) => None,
+            (_, None) => Some(&state.peers[self.seed_offset]),
+            (_, Some(shard)) => (state.peers_by_node.get(&shard.leader_id))
+                .or_else(|| Some(state.iterate_replicas(target).next()?.1)),
+        };
+        let peer = peer.filter(|peer| peer.is_untried(PROBE_INTERVAL));
+        peer.inspect(|peer| self.start_probe(peer, PROBE_INTERVAL)).is_some()
+    }
+
     /// Probes the replicas of `target`, and other peers if no replica is reachable.
     fn probe_target(self: &Arc<Self>, target: Target<'_>, interval: Duration) {
         let state = self.state.read();
@@ -416,4 +432,40 @@ impl Router {
 /// Iterates over all `items`, starting at `start` modulo their count.
 fn rotate<T>(items: &[T], start: usize) -> impl Iterator<Item = &T> {
     items.iter().cycle().skip(start % items.len().max(1)).take(items.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tiermem_proto::api::routing;
+
+    use super::*;
+
+    /// The test never yields, so no probe runs.
+    #[tokio::test(start_paused = true)]
+    async fn new_client_probes_one_seed_and_then_one_replica() {
+        let endpoints = Vec::from_iter((1..=10).map(|port| format!("127.0.0.1:{port}")));
+        let channels = ChannelFactory::new(&Default::default());
+        let router = Arc::new(Router::new(&endpoints[..5].join(","), true, channels).unwrap());
+        let list_probed_endpoints = || {
+            assert!(router.wait_for_route(Target::Shard(1), 0).now_or_never().is_none());
+            let state = router.state.read();
+            let peers = state.peers.iter().filter(|peer| peer.has_recent_probe());
+            Vec::from_iter(peers.map(|peer| peer.address.to_string()))
+        };
+        let seed = endpoints[router.seed_offset].clone();
+        assert_eq!(list_probed_endpoints(), std::slice::from_ref(&seed));
+
+        let nodes = (1..).zip(&endpoints).map(|(node_id, endpoint)| routing::Node {
+            node_id,
+            endpoint: endpoint.clone(),
+            ..Default::default()
+        });
+        let shard =
+            routing::Shard { shard_id: 1, replica_ids: vec![8, 6, 7, 9, 10], ..Default::default() };
+        let routing = Routing { nodes: nodes.collect(), shards: vec![shard], ..Default::default() };
+        let reporter = router.state.read().peers[router.seed_offset].clone();
+        router.merge_routing(&reporter, &routing);
+        assert_eq!(list_probed_endpoints(), [seed, endpoints[7].clone()]);
+    }
 }

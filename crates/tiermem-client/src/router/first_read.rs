@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::FusedFuture;
-use tiermem_proto::VOTER_COUNT;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{Route, Router};
 use crate::api::{ReadRequest, ReadResponse};
@@ -19,23 +18,15 @@ use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, ErrorKind, Result};
 
-/// How long the selected seed may take to answer its probe before the other seeds are probed.
-const SEED_HEDGE_DELAY: Duration = Duration::from_millis(20);
-
 impl Router {
     /// Starts to connect to one seed, and returns a route over that connection. Returns `None` once
     /// any node has answered. The seed is random, so that no node forwards for all new clients.
     pub fn open_first_route(self: &Arc<Self>) -> Option<Route> {
-        // This many seeds may be all nodes. Probing them together then connects to the leader, which
-        // takes one round trip less than forwarding; see `journal/design/first-call.md`.
-        if self.seed_count >= VOTER_COUNT {
-            return None;
-        }
         let state = self.state.read();
         if state.clock.is_some() {
             return None;
         }
-        let seed = state.peers[rand::random_range(0..self.seed_count)].clone();
+        let seed = state.peers[self.seed_offset].clone();
         drop(state);
         let connection = seed.open_unconfirmed_connection()?;
         self.start_probe(&seed, Duration::ZERO);
@@ -57,7 +48,7 @@ impl Client {
         tokio::select! {
             biased;
             result = &mut seed_read => if let Ok(response) = result {
-                // One poll starts the connections to the replicas, which the next call will need.
+                // One poll starts the connection to the leader, which the next call will need.
                 let _ = self.router.wait_for_route(target, 0).now_or_never();
                 return Ok(response);
             },
@@ -91,7 +82,6 @@ impl Client {
     /// once the seed has answered and `attempt` makes no progress.
     async fn wait_for_seed_stall(&self, target: Target<'_>, attempt: &Attempt, start: Instant) {
         let (seed, timeout) = (&attempt.route.connection.peer, self.options.timeout);
-        sleep(SEED_HEDGE_DELAY.min(timeout / 2)).await;
         if seed.get_connection().is_none() {
             let _ = timeout_at(start + timeout, self.router.wait_for_route(target, 0)).await;
             if seed.get_connection().is_none() {

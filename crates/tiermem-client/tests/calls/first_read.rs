@@ -84,10 +84,11 @@ async fn first_read_from_a_unresponsive_cluster_names_the_seed_and_the_timeout()
 }
 
 #[tokio::test]
-async fn first_read_is_not_forwarded_if_the_seeds_may_be_all_nodes() {
+async fn first_read_is_forwarded_however_many_seeds_there_are() {
     let cluster = start_cluster([]).await;
+    cluster.state.lock().ignores_probes = true;
     let mut seeds = cluster.private_endpoints.clone();
     seeds.extend(cluster.proxies.iter().map(|proxy| proxy.endpoint.clone()));
     check_read(&Client::new(&seeds.join(","), ClientOptions::default()).unwrap()).await.unwrap();
-    assert_eq!(cluster.state.lock().calls, [true]);
+    assert_eq!(cluster.state.lock().calls, [false]);
 }
