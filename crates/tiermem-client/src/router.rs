@@ -9,6 +9,7 @@ mod voters;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tiermem_proto::api::{GetRoutingRequest, Routing};
@@ -127,6 +128,7 @@ pub(crate) struct Router {
     state: RwLock<RouterState>,
     probe_finished: Notify,
     query_budget: Mutex<QueryBudget>,
+    ignores_query_cost: AtomicBool,
 }
 
 impl Router {
@@ -149,6 +151,7 @@ impl Router {
             allows_forwarding,
             state: state.into(),
             probe_finished: Notify::new(),
+            ignores_query_cost: AtomicBool::new(false),
             query_budget: Mutex::new(QueryBudget::new(Instant::now())),
         })
     }

@@ -17,7 +17,9 @@ use crate::peer::{Connection, Peer};
 use crate::query_log::QueryState;
 use crate::shard_map::Target;
 
-/// At most 500 reads/s ask voters, which bounds the CPU time that the client spends on queries.
+/// The CPU time that the client spends on the queries of one read. They must save a longer round trip.
+const QUERY_COST: Duration = Duration::from_micros(250);
+/// At most 500 reads/s ask voters, which takes an eighth of a core.
 const READ_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_BURST_COUNT: u32 = 32;
 /// A connection or a stream costs about as much as the queries of this many reads. It is opened once they
@@ -62,6 +64,14 @@ impl QueryBudget {
     }
 }
 
+impl crate::Client {
+    /// For tests on one machine: this client and its clones ask the voters, however short the round trip is.
+    #[doc(hidden)]
+    pub fn ignore_term_query_cost(&self) {
+        self.router.ignores_query_cost.store(true, Ordering::Relaxed);
+    }
+}
+
 impl Router {
     /// Returns `None` if the leader at `route` should confirm the read of `target` itself.
     pub fn select_voters(
@@ -91,7 +101,10 @@ impl Router {
             }
         }
         // With two absent voters, the shard soon has a core, whose leader confirms each read itself.
-        (selection.connections.len() > VOTER_COUNT / 2).then_some(selection)
+        let has_spare_voter = selection.connections.len() > VOTER_COUNT / 2;
+        let saves_time = selection.round_trip_time >= QUERY_COST
+            || self.ignores_query_cost.load(Ordering::Relaxed);
+        (has_spare_voter && saves_time).then_some(selection)
     }
 
     /// Returns the connection to `peer` with its round-trip time, or else works toward one.

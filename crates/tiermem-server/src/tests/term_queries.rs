@@ -33,6 +33,7 @@ async fn run_turns_until(nodes: &[TestNode], client: &Client, steps: &[&str]) {
 async fn client_chooses_the_path_by_the_voters_that_answer() {
     let root = tempfile::tempdir().unwrap();
     let (mut nodes, client) = start_cluster(root.path()).await;
+    client.ignore_term_query_cost();
     run_turns_until(&nodes, &client, &["by_client", "term_query"]).await;
     let stopped = nodes.pop().unwrap().stop().await;
     run_turns_until(&nodes, &client, &["by_client", "quorum_query"]).await;

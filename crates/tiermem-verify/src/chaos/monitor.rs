@@ -72,6 +72,7 @@ pub(super) struct Monitor {
 
 impl Monitor {
     pub fn new(client: Client) -> Self {
+        client.ignore_term_query_cost();
         Self { client, start: Instant::now(), statistics: Mutex::default() }
     }
 

@@ -70,7 +70,7 @@ async fn ensure_unavailable(scenario: &Scenario, machines: &[usize], seconds: u6
 }
 
 /// Waits until neither group has a voter on `machine`, and both are healthy.
-async fn wait_for_replacement(scenario: &Scenario, machine: usize) -> Result<()> {
+pub async fn wait_for_replacement(scenario: &Scenario, machine: usize) -> Result<()> {
     let is_replaced = async || {
         let is_removed = |shard_id| {
             let leader = scenario.cluster.find_leader(shard_id);

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::ready;
+use futures::future::{ready, try_join_all};
 use tiermem_proto::fault::Bug;
-use tiermem_proto::{DEFAULT_TENANT, ErrorKind, GroupKey, NodeId, api};
+use tiermem_proto::{DEFAULT_TENANT, ErrorKind, api};
 use tiermem_verify::simulation::{Answer, ClusterOptions, VoterChoice, answer_read};
 use tiermem_verify::workload::Store;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{DATA_SHARD, GROUP_COUNT, Scenario, run_script_once, sleep_seconds};
+use crate::membership::wait_for_replacement;
 use crate::planted_bugs::check_run;
 use crate::splits::build_split_after;
 use crate::tenants::{TENANT, build_commit, create_tenant};
@@ -156,36 +157,19 @@ fn error_of_a_deposed_leader_is_not_returned() -> Result<()> {
 }
 
 #[test]
-fn voters_of_another_shard_confirm_no_read() -> Result<()> {
-    let options = ClusterOptions { node_count: 9, shard_count: 18, ..ClusterOptions::new(0) };
-    let script = async |scenario: &Scenario| {
-        sleep_seconds(10).await;
+fn former_voter_confirms_no_read() -> Result<()> {
+    check_bug(Bug::UncheckedReportSource, STALE_READ, async |scenario| {
         scenario.write_turn(0).await?;
-        let map = scenario.get_service(0)?.get_map()?;
-        let (namespace, name) = scenario.workload.name_group(0);
-        let shard = map.find_shard(GroupKey::new(DEFAULT_TENANT, &namespace, &name).as_bytes());
-        let leader = scenario.cluster.find_leader(shard.0).context("the shard has no leader")?;
-        let replicas = scenario.get_service(leader)?.get_node_status().replicas;
-        let own =
-            replicas.iter().find(|replica| replica.shard_id == shard.0).context("no replica")?;
-        let find_minority = |other: &api::ReplicaStatus| {
-            let mut voters = other.voter_ids.clone();
-            voters.retain(|id| *id != own.leader_id);
-            voters.sort_by_key(|id| own.voter_ids.contains(id));
-            let is_usable = other.shard_id > 0
-                && (other.term, other.leader_id) == (own.term, own.leader_id)
-                && !own.voter_ids.contains(&voters[0]);
-            let find_index = |id: &u32| Some(scenario.cluster.find_machine(NodeId(*id))?.index);
-            let machines = voters[..2].iter().filter_map(find_index).chain([leader]);
-            is_usable.then(|| (other.shard_id, Vec::from_iter(machines)))
-        };
-        let (other_id, minority) =
-            replicas.iter().find_map(find_minority).context("no shard has the same term")?;
+        let leader = scenario.find_leader()?;
+        let [follower, former_voter, ..] = scenario.list_followers()?[..] else { unreachable!() };
+        scenario.cluster.add_machine();
+        scenario.cluster.partition(&[former_voter]);
+        scenario.cluster.get_machine(former_voter).set_paused(true);
+        wait_for_replacement(scenario, former_voter).await?;
         let commit = scenario.commit(0, scenario.build_turn());
-        let version = scenario.run_without(&minority, commit).await?;
-        scenario.check_read(leader, other_id, 0, version).await
-    };
-    check_run(Bug::UncheckedReportSource, STALE_READ, || run_script_once(options.clone(), script))
+        let version = scenario.run_without(&[leader, follower, former_voter], commit).await?;
+        scenario.check_read(leader, DATA_SHARD, 0, version).await
+    })
 }
 
 #[test]
@@ -199,14 +183,19 @@ fn rolled_back_voter_confirms_no_read() -> Result<()> {
         let commit_and_roll_back = async {
             let version = scenario.commit(0, scenario.build_turn()).await;
             cluster.restore_image(rolled_back, &image);
+            cluster.get_machine(rolled_back).reset_directory_identity();
             cluster.partition(&[leader, follower, rolled_back]);
             cluster.power_on(rolled_back);
-            sleep_seconds(1).await;
+            sleep_seconds(5).await;
             version
         };
         let version = scenario.run_without(&[leader, follower], commit_and_roll_back).await?;
-        sleep(Duration::from_millis(250)).await;
-        scenario.check_read(leader, DATA_SHARD, 0, version).await
+        // The leader reaches the new boot at some time before it steps down.
+        let read_after = async |step: u32| {
+            sleep(Duration::from_millis(20) * step).await;
+            scenario.check_read(leader, DATA_SHARD, 0, version).await
+        };
+        try_join_all((0..100).map(read_after)).await.map(drop)
     })
 }
 
