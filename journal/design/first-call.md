@@ -46,3 +46,12 @@ The floor is four round trips (TCP, TLS, the read and its quorum round) plus slo
 Sending the read unforwarded to all seeds would reach it when the leader is among them, but counts against the
 tenant's request rate on each. Recognizing a seed under its advertised address helps only when that seed leads, and is
 wrong behind a load balancer. Neither was built, and nothing was measured on separate machines.
+
+## One seed and one leader
+
+The rules above made a new client open up to 16 connections: to all its seeds, to the five replicas of its shard, and to four more nodes, because no replica was reachable *yet*. In a large
+cluster, those handshakes and their answers cost more than the round trip that they can save.
+
+A client now tries one node at a time: a random seed, however many it has, and then the presumed or preferred leader. It probes the others, as before, once that node has failed or
+has taken 50 ms. The first read always goes through the seed. In a cluster of five nodes that are all seeds, that costs the first read one round trip, as in the table above, and a first
+commit three. A hung seed or leader costs a new client 50 ms.

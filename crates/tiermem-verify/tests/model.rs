@@ -318,10 +318,12 @@ fn client_quorum_is_safe_with_restarts_cores_and_replacements() {
     let older_disk = restart::Bounds { data_losses: 1, older_disks_only: true, ..reads };
     let joint = restart::Bounds { replacement: true, initial_joint: true, ..older_disk };
     let core = restart::Bounds { initial_core: true, core: true, ..older_disk };
-    assert_safe(&[reads, joint, core].map(|bounds| check_restart(bounds, None)));
+    let replacement = restart::Bounds { entries: 2, data_losses: 0, replacement: true, ..reads };
+    assert_safe(&[reads, joint, core, replacement].map(|bounds| check_restart(bounds, None)));
     for (rule, bounds) in [
         (restart::Rule::RecoveringReadConfirmation, older_disk),
         (restart::Rule::OwnCommitBeforeRead, older_disk),
+        (restart::Rule::PlainClientQuorum, replacement),
     ] {
         let report = check_restart(bounds, Some(rule));
         assert!(report.counterexamples.contains_key(restart::NO_STALE_READ), "rule: {rule:?}");
