@@ -49,9 +49,9 @@ mod placement;
 mod progress_body;
 mod query_log;
 mod read;
-mod receive_window;
 #[doc(hidden)]
 pub mod read_quorum;
+mod receive_window;
 mod request_id;
 mod requirement;
 mod response_tracker;
