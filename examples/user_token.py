@@ -7,8 +7,8 @@ from datetime import timedelta
 
 import tiermem
 
-platform = tiermem.Client()  # It has the admin role.
-token = platform.create_token(namespace="example-bela", expires_in=timedelta(hours=1))
+platform = tiermem.Client()  # Any token of the tenant suffices.
+token = platform.sign_token(namespace="example-bela", expires_in=timedelta(hours=1))
 
 agent = tiermem.Client(token=token)
 result = agent.group("example-bela", "visits").commit(appends={"log": [b"visit"]})

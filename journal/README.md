@@ -61,6 +61,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The memory of a read](design/read-budget.md)
 - [Request IDs that are reused for other content](design/request-digests.md)
 - [The first read of a new client](design/first-call.md)
+- [Follow, append and wait](design/watches.md)
 - [How a client leaves a silent leader](design/client-failover.md)
 
 ## Storage
@@ -161,6 +162,7 @@ requirements, and a *model tester* is a language model that tested code which it
 
 - [Access control](design/access-control.md)
 - [Tokens for one namespace, their expiry, and the audit log](design/token-limits.md)
+- [Signed tokens](design/signed-tokens.md)
 - [What a quota counts](design/quota-accounting.md)
 - [Deleting a tenant](design/tenant-deletion.md)
 - [One admission control](design/admission.md)

@@ -59,7 +59,7 @@ That activates cluster version 6. Until then, you can roll back. Then upgrade th
 - Python has a [session store for the Claude Agent SDK](../docs/guide/claude-agent-sdk.md).
 - A Dockerfile and a [Helm chart](../docs/operations/kubernetes.md). Servers accept a Kubernetes Secret with mode 0644, and `--tls-name` adds names to their certificates.
 - Certificates can come from [your own CA](../docs/operations/security.md#your-own-ca). They and the CA reload without a restart.
-- From cluster version 6, a token can be [limited to a namespace and expire](../docs/operations/security.md#a-token-for-one-user). Python has `Client.create_token`.
+- From cluster version 6, a token can be [limited to a namespace and expire](../docs/operations/security.md#limits-of-a-stored-token). Python has `Client.create_token`.
 - Nodes write an [audit log](../docs/operations/security.md#audit-log) of operator calls and denials.
 ### Search
 

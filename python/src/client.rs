@@ -16,7 +16,7 @@ use tiermem_client::api::{
 use tiermem_client::locks::Mutex;
 use tiermem_client::{
     AbandonedWrites, ClientCredentials, ClientOptions, CommitBuilder, Kind, NameRange, Put,
-    RangeRead, Token, format_request_id, parse_request_id,
+    RangeRead, Token, TokenRights, format_request_id, parse_request_id,
 };
 
 use crate::call::Call;
@@ -24,11 +24,12 @@ use crate::convert::{
     TargetTuple, convert_error, export_explanation, export_object, export_snapshot, export_stat,
     export_target, import_bytes, import_target,
 };
-use crate::process::ProcessLocal;
+use crate::process::{ProcessLocal, get_runtime};
 use crate::search::{
     SearchArguments, SearchFieldsTuple, export_fields, export_search_result, import_fields,
 };
 use crate::transfer::{Download, Upload};
+use crate::watch::{Appender, Follower};
 
 type Address = (String, String);
 type OverrideAddress = (String, Option<String>, Option<String>);
@@ -327,6 +328,8 @@ impl Client {
         commit.validate().map_err(|error| convert_error(py, error))
     }
 
+    #[pyo3(signature = (address, objects, ranges, traces, touch, if_changed_since=None))]
+    #[allow(clippy::too_many_arguments)]
     fn read(
         &self,
         py: Python<'_>,
@@ -335,9 +338,13 @@ impl Client {
         ranges: Vec<RangeReadTuple>,
         traces: Vec<TraceReadTuple>,
         touch: bool,
+        if_changed_since: Option<u64>,
     ) -> PyResult<Call> {
         let client = self.get_client(py)?;
-        let request = import_read(address, objects, ranges, traces, touch);
+        let request = ReadRequest {
+            if_changed_since,
+            ..import_read(address, objects, ranges, traces, touch)
+        };
         Ok(Call::new(async move { client.read(request).await.map(export_snapshot) }))
     }
 
@@ -383,6 +390,42 @@ impl Client {
             let download = group.download_with(import_object_read(selection), touch).await?;
             Ok(download.map(|data| (export_object(data.object.clone()), Download::new(data))))
         }))
+    }
+
+    fn follow(
+        &self,
+        py: Python<'_>,
+        address: Address,
+        name: &str,
+        cursor: Option<&str>,
+    ) -> PyResult<Follower> {
+        let follower = self.get_client(py)?.group(address.0, address.1).follow(name, cursor);
+        follower.map(Follower::new).map_err(|error| convert_error(py, error))
+    }
+
+    fn open_appender(
+        &self,
+        py: Python<'_>,
+        address: Address,
+        name: &str,
+        max_delay_us: u64,
+    ) -> PyResult<Appender> {
+        let group = self.get_client(py)?.group(&address.0, &address.1);
+        let _runtime = get_runtime(py)?.enter();
+        let appender = group.open_appender(name, Duration::from_micros(max_delay_us));
+        appender.map(Appender::new).map_err(|error| convert_error(py, error))
+    }
+
+    fn wait_for_change(
+        &self,
+        py: Python<'_>,
+        address: Address,
+        after_version: u64,
+        max_wait_us: u64,
+    ) -> PyResult<Call> {
+        let group = self.get_client(py)?.group(address.0, address.1);
+        let max_wait = Duration::from_micros(max_wait_us);
+        Ok(Call::new(async move { group.wait_for_change(after_version, max_wait).await }))
     }
 
     fn stat(&self, py: Python<'_>, address: Address) -> PyResult<Call> {
@@ -490,6 +533,26 @@ impl Client {
             request.tenant = tenant;
         }
         Ok(Call::new(async move { Ok(client.create_token(request).await?.expose().to_owned()) }))
+    }
+
+    fn sign_token(
+        &self,
+        py: Python<'_>,
+        namespace: Option<String>,
+        read_namespaces: Vec<String>,
+        read_only: bool,
+        lifetime_us: u64,
+    ) -> PyResult<Call> {
+        let (client, lifetime) = (self.get_client(py)?, Duration::from_micros(lifetime_us));
+        let rights = TokenRights { namespace, read_namespaces, read_only };
+        Ok(Call::new(
+            async move { Ok(client.sign_token(rights, lifetime).await?.expose().to_owned()) },
+        ))
+    }
+
+    fn revoke_signed_tokens(&self, py: Python<'_>, namespace: String) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        Ok(Call::new(async move { client.revoke_signed_tokens(&namespace).await }))
     }
 
     fn delete_namespace(

@@ -10,6 +10,7 @@ mod convert;
 mod process;
 mod search;
 mod transfer;
+mod watch;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {
@@ -19,6 +20,8 @@ mod native {
     use crate::client::{Client, prepare_fork};
     #[pymodule_export]
     use crate::transfer::{Download, Upload};
+    #[pymodule_export]
+    use crate::watch::{Appender, Follower};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

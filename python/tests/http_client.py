@@ -3,8 +3,8 @@
 import base64
 import json
 import ssl
-from collections.abc import Mapping
-from contextlib import closing
+from collections.abc import Iterator, Mapping
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from email.message import Message
 from http.client import HTTPConnection, HTTPSConnection
@@ -49,3 +49,25 @@ def send_request(
         connection.request(method, "/" + url.split("/", 3)[3], body, headers or {})
         response = connection.getresponse()
         return Response(response.status, response.headers, response.read())
+
+
+@contextmanager
+def open_event_stream(
+    url: str, headers: Mapping[str, str] | None = None, ca_certificate: Path | None = None
+) -> Iterator[Iterator[dict[str, str]]]:
+    """Start to receive server-sent events. The iterator yields the fields of each."""
+
+    def iterate_events() -> Iterator[dict[str, str]]:
+        lines = []
+        while line := response.readline().decode():
+            if line == "\n" and lines:
+                yield dict(line.rstrip("\n").split(": ", 1) for line in lines)
+                lines = []
+            elif line[0] not in ":\n":
+                lines.append(line)
+
+    with closing(open_connection(url, ca_certificate)) as connection:
+        connection.request("GET", "/" + url.split("/", 3)[3], None, headers or {})
+        response = connection.getresponse()
+        assert (response.status, response.headers["content-type"]) == (200, "text/event-stream")
+        yield iterate_events()

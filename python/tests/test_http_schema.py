@@ -15,6 +15,15 @@ expected-statuses = ["2xx", "304", "400", "404", "409", "410", "412", "416"]
 "header.Tiermem-Tenant" = "default"
 "header.Tiermem-Cluster-Identity" = "0"
 "header.Tiermem-Admission-Timeout" = "60S"
+
+# An event stream has no end.
+[[operations]]
+include-operation-id = "follow_trace"
+enabled = false
+
+[[operations]]
+include-operation-id = "wait_for_change"
+parameters = { timeout_us = 0 }
 """
 
 

@@ -58,6 +58,10 @@ def test_every_http_route_of_another_namespace_is_refused(secure):
         body = {"tier": "nvme"} if path.endswith("/move") else {}
         for namespace, expected in (("own", {200, 404}), ("other", {403})):
             url = path.format(namespace=namespace, group="g", name="a")
+            if "/follow/" in path and namespace == "own":
+                # A valid cursor would start an endless response.
+                url, expected = f"{url}?cursor=malformed", {400}
+            url += "?timeout_us=0" if path.endswith("/wait") else ""
             assert secure.send_request(token, method.upper(), url, body).status in expected, url
 
 

@@ -48,18 +48,23 @@ from ._types import (
     Trace,
     TraceRead,
 )
+from ._watch import Appender, AsyncAppender, AsyncFollower, Follower, Record
 
 __version__ = _native.VERSION
 
 __all__ = [
     "TAG_PREFIX",
+    "Appender",
+    "AsyncAppender",
     "AsyncClient",
+    "AsyncFollower",
     "AsyncGroup",
     "AsyncObjectReader",
     "Client",
     "CommitResult",
     "ConflictError",
     "Explanation",
+    "Follower",
     "Group",
     "GroupStat",
     "InvalidArgumentError",
@@ -81,6 +86,7 @@ __all__ = [
     "RangePage",
     "RangeRead",
     "RateLimitedError",
+    "Record",
     "SearchFields",
     "SearchHit",
     "SearchResult",

@@ -17,6 +17,7 @@ from ._arguments import (
     check_string,
     convert_microseconds,
     convert_name_range,
+    convert_positive_duration,
     convert_timeout,
     create_type_error,
 )
@@ -213,6 +214,48 @@ def create_token(
     return run_call(self._native.create_token(tenant, namespace, lifetime_us, label))
 
 
+def sign_token(
+    self: ClientBase,
+    namespace: str | None = None,
+    *,
+    read_namespaces: Iterable[str] | None = None,
+    read_only: bool = False,
+    expires_in: float | timedelta = 3600.0,
+) -> Operation[str]:
+    """Sign a token with at most the rights of this client. The cluster does not store it.
+
+    Args:
+        namespace: The only namespace that the token may change. `None` stands for all.
+        read_namespaces: At most 32 further namespaces, which it may only read.
+        read_only: The token may change nothing.
+        expires_in: Its lifetime, at most 7 days (a number is seconds). It ends no later than the
+            token of this client.
+
+    Raises:
+        PermissionDeniedError: The token of this client lacks one of the rights.
+    """
+    namespace = None if namespace is None else check_string("namespace", namespace)
+    names = [
+        check_string("an item of read_namespaces", name)
+        for name in check_list("read_namespaces", read_namespaces)
+    ]
+    if not isinstance(read_only, bool):
+        raise create_type_error("read_only", "bool", read_only)
+    lifetime_us = convert_positive_duration("expires_in", expires_in)
+    if lifetime_us is None:
+        raise create_type_error("expires_in", "seconds or a timedelta", expires_in)
+    return run_call(self._native.sign_token(namespace, names, read_only, lifetime_us))
+
+
+def revoke_signed_tokens(self: ClientBase, namespace: str) -> Operation[list[str]]:
+    """End the tokens that have been signed for `namespace` so far, and those that they have signed.
+
+    A signed token may not do this. The result names the nodes that could not be reached, and accept
+    those tokens until they reach the cluster again.
+    """
+    return run_call(self._native.revoke_signed_tokens(check_string("namespace", namespace)))
+
+
 def prefetch(
     self: ClientBase, namespace: str, *, max_bytes: int | None = None
 ) -> Operation[list[str]]:
@@ -275,6 +318,8 @@ class Client(ClientBase):
     delete_namespace = make_blocking(delete_namespace)
     erase = make_blocking(erase)
     create_token = make_blocking(create_token)
+    sign_token = make_blocking(sign_token)
+    revoke_signed_tokens = make_blocking(revoke_signed_tokens)
     read_many = make_blocking(read_many)
     search = make_blocking(search)
     prefetch = make_blocking(prefetch)
@@ -325,6 +370,8 @@ class AsyncClient(ClientBase):
     delete_namespace = make_async(delete_namespace)
     erase = make_async(erase)
     create_token = make_async(create_token)
+    sign_token = make_async(sign_token)
+    revoke_signed_tokens = make_async(revoke_signed_tokens)
     read_many = make_async(read_many)
     search = make_async(search)
     prefetch = make_async(prefetch)

@@ -6,9 +6,10 @@ import asyncio
 import errno
 import io
 import json
+import math
 from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
-from typing import Any
+from typing import TYPE_CHECKING, Any, overload
 
 from . import _arguments as arguments
 from . import _native, _overrides, _search
@@ -52,8 +53,10 @@ from ._types import (
     Vector,
     Writable,
 )
+from ._watch import Appender, AsyncAppender, AsyncFollower, Follower
 
 _UPLOAD_CHUNK_BYTES = 1 << 20
+_DEFAULT_MAX_DELAY_SECONDS = 0.05
 
 
 class GroupBase:
@@ -192,6 +195,7 @@ def _feed_uploads(uploads: list[tuple[_native.Upload, Readable]]) -> Operation[N
                 break
 
 
+@overload
 def read(
     self: GroupBase,
     objects: Iterable[str | ObjectRead] | None = None,
@@ -199,7 +203,27 @@ def read(
     *,
     ranges: Iterable[RangeRead] | None = None,
     touch: bool = True,
-) -> Operation[Snapshot]:
+    if_changed_since: None = None,
+) -> Operation[Snapshot]: ...
+@overload
+def read(
+    self: GroupBase,
+    objects: Iterable[str | ObjectRead] | None = None,
+    traces: Mapping[str, int | TraceRead | None] | None = None,
+    *,
+    ranges: Iterable[RangeRead] | None = None,
+    touch: bool = True,
+    if_changed_since: int,
+) -> Operation[Snapshot | None]: ...
+def read(
+    self: GroupBase,
+    objects: Iterable[str | ObjectRead] | None = None,
+    traces: Mapping[str, int | TraceRead | None] | None = None,
+    *,
+    ranges: Iterable[RangeRead] | None = None,
+    touch: bool = True,
+    if_changed_since: int | None = None,
+) -> Operation[Snapshot | None]:
     """Read the selected parts of one version of the group.
 
     Args:
@@ -207,10 +231,13 @@ def read(
         traces: By trace name, the count of newest records, `None` for all, or a `TraceRead`.
         ranges: Name ranges, each of which returns one page.
         touch: If false, the idle time and the placement of the group stay unchanged.
+        if_changed_since: Return `None`, and transfer no data, if the group still has this version.
     """
     selections = convert_selections(objects, traces, ranges)
-    call = self._client.read(self._address, *selections, bool(touch))
-    return create_snapshot((yield from run_call(call)))
+    known_version = arguments.check_optional_integer("if_changed_since", if_changed_since)
+    call = self._client.read(self._address, *selections, bool(touch), known_version)
+    result = yield from run_call(call)
+    return None if result[0] == known_version else create_snapshot(result)
 
 
 def convert_selections(
@@ -372,6 +399,38 @@ def _write_chunk(file: Writable, chunk: bytes) -> Operation[None]:
         chunk = chunk[written:] if type(written) is int else b""
 
 
+def wait_for_change(
+    self: GroupBase, after_version: int, timeout: timedelta | float = 30.0
+) -> Operation[int]:
+    """Return the version of the group as soon as it is not `after_version`. This is not a touch.
+
+    An absent group has the version 0. If nothing has changed within `timeout` (a number is seconds,
+    and may be `math.inf`), the result is `after_version`.
+    """
+    after_version = arguments.check_integer("after_version", after_version)
+    max_wait_us = (
+        arguments.MAX_INTEGER if timeout == math.inf else _convert_wait("timeout", timeout)
+    )
+    return run_call(self._client.wait_for_change(self._address, after_version, max_wait_us))
+
+
+def _convert_wait(parameter: str, value: object) -> int:
+    microseconds = arguments.convert_microseconds(parameter, value, timedelta)
+    if microseconds is None:
+        raise arguments.create_type_error(parameter, "seconds or a timedelta", value)
+    return microseconds
+
+
+def _open_follower(group: GroupBase, name: str, cursor: str | None) -> _native.Follower:
+    cursor = None if cursor is None else arguments.check_string("cursor", cursor)
+    return group._client.follow(group._address, arguments.check_string("name", name), cursor)
+
+
+def _open_appender(group: GroupBase, name: str, max_delay: object) -> _native.Appender:
+    name, max_delay_us = arguments.check_string("name", name), _convert_wait("max_delay", max_delay)
+    return group._client.open_appender(group._address, name, max_delay_us)
+
+
 def stat(self: GroupBase) -> Operation[GroupStat]:
     """Describe the group. This is not a touch."""
     return _create_stat((yield from run_call(self._client.stat(self._address))))
@@ -480,7 +539,6 @@ class Group(GroupBase):
     """A sibling group: the unit of atomicity. See `Client.group`."""
 
     commit = make_blocking(commit)
-    read = make_blocking(read)
     get = make_blocking(get)
     search = make_blocking(search)
     get_search_fields = make_blocking(get_search_fields)
@@ -493,6 +551,58 @@ class Group(GroupBase):
     get_overrides = make_blocking(get_overrides)
     move = make_blocking(move)
     delete = make_blocking(delete)
+    wait_for_change = make_blocking(wait_for_change)
+
+    if TYPE_CHECKING:
+
+        @overload
+        def read(
+            self,
+            objects: Iterable[str | ObjectRead] | None = None,
+            traces: Mapping[str, int | TraceRead | None] | None = None,
+            *,
+            ranges: Iterable[RangeRead] | None = None,
+            touch: bool = True,
+            if_changed_since: None = None,
+        ) -> Snapshot: ...
+        @overload
+        def read(
+            self,
+            objects: Iterable[str | ObjectRead] | None = None,
+            traces: Mapping[str, int | TraceRead | None] | None = None,
+            *,
+            ranges: Iterable[RangeRead] | None = None,
+            touch: bool = True,
+            if_changed_since: int,
+        ) -> Snapshot | None: ...
+        def read(self, *args: Any, **kwargs: Any) -> Snapshot | None: ...
+    else:
+        read = make_blocking(read)
+
+    def follow(self, name: str, cursor: str | None = None) -> Follower:
+        """Iterate over the records of a trace, and wait for more. This is not a touch.
+
+        Each committed record arrives once and in order. The trace need not exist yet.
+
+        Args:
+            cursor: Start after the record with this `Record.cursor`, instead of at the oldest one.
+
+        Raises:
+            ConflictError: The trace was deleted, replaced or trimmed past the position, or the
+                cluster was restored or has accepted a loss.
+        """
+        return Follower(_open_follower(self, name, cursor))
+
+    def open_appender(
+        self, name: str, *, max_delay: timedelta | float = _DEFAULT_MAX_DELAY_SECONDS
+    ) -> Appender:
+        """Open one ordered stream of small records into a trace. Use it in a `with` statement.
+
+        Args:
+            max_delay: The time for which a record waits for others that share its commit (a number
+                is seconds). A record after a pause of that length is sent at once.
+        """
+        return Appender(_open_appender(self, name, max_delay))
 
     def open(
         self, name: str, *, offset: int = 0, length: int | None = None, touch: bool = True
@@ -506,7 +616,6 @@ class AsyncGroup(GroupBase):
     """`Group` for asyncio. A commit whose task is cancelled may still be applied."""
 
     commit = make_async(commit)
-    read = make_async(read)
     get = make_async(get)
     search = make_async(search)
     get_search_fields = make_async(get_search_fields)
@@ -519,6 +628,43 @@ class AsyncGroup(GroupBase):
     get_overrides = make_async(get_overrides)
     move = make_async(move)
     delete = make_async(delete)
+    wait_for_change = make_async(wait_for_change)
+
+    if TYPE_CHECKING:
+
+        @overload
+        async def read(
+            self,
+            objects: Iterable[str | ObjectRead] | None = None,
+            traces: Mapping[str, int | TraceRead | None] | None = None,
+            *,
+            ranges: Iterable[RangeRead] | None = None,
+            touch: bool = True,
+            if_changed_since: None = None,
+        ) -> Snapshot: ...
+        @overload
+        async def read(
+            self,
+            objects: Iterable[str | ObjectRead] | None = None,
+            traces: Mapping[str, int | TraceRead | None] | None = None,
+            *,
+            ranges: Iterable[RangeRead] | None = None,
+            touch: bool = True,
+            if_changed_since: int,
+        ) -> Snapshot | None: ...
+        async def read(self, *args: Any, **kwargs: Any) -> Snapshot | None: ...
+    else:
+        read = make_async(read)
+
+    def follow(self, name: str, cursor: str | None = None) -> AsyncFollower:
+        """`Group.follow` for `async for`."""
+        return AsyncFollower(_open_follower(self, name, cursor))
+
+    def open_appender(
+        self, name: str, *, max_delay: timedelta | float = _DEFAULT_MAX_DELAY_SECONDS
+    ) -> AsyncAppender:
+        """`Group.open_appender` for `async with`."""
+        return AsyncAppender(_open_appender(self, name, max_delay))
 
     async def open(
         self, name: str, *, offset: int = 0, length: int | None = None, touch: bool = True

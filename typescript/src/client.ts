@@ -1,4 +1,5 @@
 import {
+  checkBoolean,
   checkName,
   checkString,
   convertPositiveDuration,
@@ -17,6 +18,7 @@ import type * as types from "./types.js";
 
 const DEFAULT_ENDPOINTS = "127.0.0.1:7400";
 const DEFAULT_TIMEOUT_US = 10_000_000;
+const DEFAULT_TOKEN_LIFETIME_US = 3_600_000_000;
 
 const checkClientOptions = objectOf({
   timeoutMs: optional(convertPositiveDuration, DEFAULT_TIMEOUT_US),
@@ -28,6 +30,13 @@ const checkTokenOptions = objectOf({
   namespace: optional(checkName),
   expiresInMs: optional(convertPositiveDuration),
   label: optional(checkString, ""),
+});
+
+const checkSigningOptions = objectOf({
+  namespace: optional(checkName),
+  readNamespaces: optional(listOf(checkName), []),
+  readOnly: optional(checkBoolean, false),
+  expiresInMs: optional(convertPositiveDuration, DEFAULT_TOKEN_LIFETIME_US),
 });
 
 function createNativeClient(endpoints: unknown, options: unknown): native.Client {
@@ -107,6 +116,9 @@ export class Client {
     options: types.ReadOptions = {},
   ): Promise<types.Snapshot[]> {
     const request = requests.convertRead(objects, options);
+    if (request.ifChangedSince !== undefined) {
+      throw new TypeError("options has the field ifChangedSince, which only Group.read allows");
+    }
     const call = this.#native.readMany(listOf(checkAddress)("addresses", addresses), request);
     return (await awaitCall(call)).map(results.createSnapshot);
   }
@@ -187,6 +199,27 @@ export class Client {
     return await awaitCall(
       this.#native.createToken(checkName("tenant", tenant), namespace, lifetimeUs, label),
     );
+  }
+
+  /** Signs a token with at most the rights of this client. The cluster does not store it. */
+  async signToken(options: types.SignTokenOptions = {}): Promise<string> {
+    const { namespace, readNamespaces, readOnly, expiresInMs } = checkSigningOptions(
+      "options",
+      options,
+    );
+    // An undefined user ID must not result in a token for all namespaces.
+    if ("namespace" in options) checkNamespace(namespace);
+    return await awaitCall(
+      this.#native.signToken(namespace, readNamespaces, readOnly, expiresInMs),
+    );
+  }
+
+  /**
+   * Ends the tokens that have been signed for `namespace` so far, and those that they have signed.
+   * It returns the nodes that accept them until they reach the cluster again.
+   */
+  async revokeSignedTokens(namespace: string): Promise<string[]> {
+    return await awaitCall(this.#native.revokeSignedTokens(checkNamespace(namespace)));
   }
 
   /**

@@ -7,6 +7,7 @@ import * as requests from "./requests.js";
 import * as results from "./results.js";
 import { awaitUpload, createDownload, reserveSources } from "./transfer.js";
 import type * as types from "./types.js";
+import * as watch from "./watch.js";
 
 /** A sibling group: the unit of atomicity. `Client.group` creates this stateless handle. */
 export class Group {
@@ -37,12 +38,53 @@ export class Group {
   }
 
   /** Reads objects, name ranges and traces from one version of the group. */
-  async read(
-    objects: readonly (string | types.ObjectRead)[] = [],
-    options: types.ReadOptions = {},
-  ): Promise<types.Snapshot> {
+  read(
+    objects?: readonly (string | types.ObjectRead)[],
+    options?: types.ReadOptions & { ifChangedSince?: undefined },
+  ): Promise<types.Snapshot>;
+  /** Resolves to `undefined`, and transfers no data, if the group has the version `ifChangedSince`. */
+  read(
+    objects: readonly (string | types.ObjectRead)[],
+    options: types.ReadOptions & { ifChangedSince: number | undefined },
+  ): Promise<types.Snapshot | undefined>;
+  async read(objects: unknown = [], options: unknown = {}): Promise<types.Snapshot | undefined> {
     const request = requests.convertRead(objects, options);
-    return results.createSnapshot(await awaitCall(this.#client.read(this.#address, request)));
+    const snapshot = await awaitCall(this.#client.read(this.#address, request));
+    return snapshot.version === request.ifChangedSince
+      ? undefined
+      : results.createSnapshot(snapshot);
+  }
+
+  /**
+   * Yields each committed record of a trace once and in order, from the oldest one or after
+   * `cursor`, and waits for more. The trace need not exist yet. It is not a touch. It throws a
+   * `ConflictError` if the trace was deleted, replaced or trimmed past the position, or if the
+   * cluster was restored or has accepted a loss.
+   */
+  follow(
+    name: string,
+    options: { cursor?: string; signal?: AbortSignal } = {},
+  ): AsyncGenerator<types.TraceRecord, void> {
+    return watch.follow(this.#client, this.#address, name, options);
+  }
+
+  /**
+   * Opens one ordered stream of small records into a trace. A record waits for up to `maxDelayMs`,
+   * by default 50, for others that share its commit. One after a pause of that length is sent at once.
+   */
+  openAppender(name: string, options: { maxDelayMs?: number } = {}): watch.Appender {
+    return new watch.Appender(this.#client, this.#address, name, options);
+  }
+
+  /**
+   * Resolves to the version of the group as soon as it is not `afterVersion`, or else after
+   * `timeoutMs`, by default 30,000. An absent group has the version 0. It is not a touch.
+   */
+  async waitForChange(
+    afterVersion: number,
+    options: { timeoutMs?: number; signal?: AbortSignal } = {},
+  ): Promise<number> {
+    return await watch.waitForChange(this.#client, this.#address, afterVersion, options);
   }
 
   /** Reads the value of one object, if it exists. */

@@ -57,6 +57,28 @@ export interface Download {
   close(): void;
 }
 
+export interface Follower {
+  receivePage(): Call<{
+    firstOffset: number;
+    cursorPrefix: string;
+    data: Buffer;
+    recordSizes: Uint32Array;
+  } | null>;
+  close(): void;
+}
+
+export interface Appender {
+  append(record: Uint8Array): Failure | null;
+  getAcknowledgedCount(): number;
+  flush(): Call<undefined>;
+  close(): Call<undefined>;
+  abort(): void;
+}
+
+export interface Cancellation {
+  cancel(): void;
+}
+
 /** `requests.ts` creates the arguments of type `object`. */
 export interface Client {
   withTimeout(timeoutUs: number): Client;
@@ -78,6 +100,14 @@ export interface Client {
     selection: object,
     touch: boolean,
   ): Call<[StoredObject, Download] | null>;
+  follow(address: Address, name: string, cursor?: string): Follower | Failure;
+  openAppender(address: Address, name: string, maxDelayUs: number): Appender | Failure;
+  waitForChange(
+    address: Address,
+    afterVersion: number,
+    maxWaitUs: number,
+    cancellation: Cancellation,
+  ): Call<number | null>;
   stat(address: Address): Call<WithTierNumber<types.GroupStat>>;
   explain(address: Address): Call<Explanation>;
   moveGroup(address: Address, tier: number): Call<undefined>;
@@ -94,6 +124,13 @@ export interface Client {
   listNamespaces(prefix: string, cursor: string): Call<NamePage>;
   deleteNamespace(namespace: string, requestId?: string): Call<undefined>;
   erase(timeoutUs: number): Call<[warning: string | null, lostNodes: string[]]>;
+  signToken(
+    namespace: string | undefined,
+    readNamespaces: string[],
+    readOnly: boolean,
+    lifetimeUs: number,
+  ): Call<string>;
+  revokeSignedTokens(namespace: string): Call<string[]>;
   createToken(
     tenant: string,
     namespace: string | undefined,
@@ -110,6 +147,7 @@ interface Addon {
     caCertificate: string | undefined,
     variables: [name: string, value: string][],
   ) => Client;
+  Cancellation: new () => Cancellation;
   Upload: new () => Upload;
   validateObject(address: Address, name: string, searchFields?: object): Failure | null;
 }

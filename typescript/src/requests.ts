@@ -147,11 +147,13 @@ const checkReadOptions = objectOf({
   ranges: optional(listOf(checkRangeRead), []),
   traces: optional(entriesOf(checkTraceRead), []),
   touch: checkTouch,
+  ifChangedSince: optional(checkInteger),
 });
 
 export function convertRead(objects: unknown, options: unknown) {
-  const { ranges, traces, touch } = checkReadOptions("options", options);
+  const { ranges, traces, touch, ifChangedSince } = checkReadOptions("options", options);
   return {
+    ifChangedSince,
     objects: checkObjectReads("objects", objects),
     ranges: ranges.map((range) => ({ ...range, range })),
     traces: traces.map(([name, { offset, last, limit }]) => {

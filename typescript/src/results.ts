@@ -20,7 +20,7 @@ export function convertTierField<Fields extends { tier: number }>(fields: Fields
   return { ...fields, tier: TIERS[fields.tier - 1] } as Omit<Fields, "tier"> & { tier: types.Tier };
 }
 
-function createOffsetError(traceName: string): LimitExceededError {
+export function createOffsetError(traceName: string): LimitExceededError {
   return new LimitExceededError(`trace ${JSON.stringify(traceName)} has offsets above 2^53 - 1`);
 }
 

@@ -123,6 +123,26 @@ export interface ReadOptions {
   touch?: boolean;
 }
 
+/** One record of a followed trace. */
+export interface TraceRecord {
+  data: Buffer;
+  /** Its position in the trace. */
+  offset: number;
+  /** `Group.follow` continues after this record with it, also in another process. */
+  cursor: string;
+}
+
+/** What a signed token may do. The token of the signer must have all these rights. */
+export interface SignTokenOptions {
+  /** The only namespace that the token may change. Without this field, it covers all. */
+  namespace?: string;
+  /** At most 32 further namespaces, which it may only read. */
+  readNamespaces?: readonly string[];
+  readOnly?: boolean;
+  /** One hour by default, and at most 7 days. It ends no later than the token of the signer. */
+  expiresInMs?: number;
+}
+
 /** One object of a snapshot. A trace is described without its records. */
 export interface StoredObject {
   name: string;

@@ -69,20 +69,25 @@ pub(crate) struct Attempt {
     pub progress: Arc<Mutex<Progress>>,
     /// The tenant that the client has selected instead of that of its token.
     pub tenant: Option<HeaderValue>,
-    pub forwarded_token_id: Option<u64>,
+    pub forwarded_token_id: Option<tiermem_proto::TokenId>,
     pub forwarded_map_version: Option<u64>,
 }
 
 impl Attempt {
     pub fn create_memory_stub(&self) -> MemoryClient<Channel> {
-        let (progress, peer) = (self.progress.clone(), self.route.connection.peer.clone());
-        let mut channel = self.route.connection.channel.with_tenant(self.tenant.as_ref());
-        channel.record_progress = Some(Arc::new(move || record_progress(&progress, &peer)));
-        MemoryClient::new(channel)
+        MemoryClient::new(self.create_data_channel())
             // The header of a read stream has all names and metadata.
             .max_decoding_message_size(
                 limits::MAX_MESSAGE_BYTES + limits::MAX_READ_PLAN_BYTES as usize,
             )
+    }
+
+    /// The channel for a call of the selected tenant to a data service.
+    pub fn create_data_channel(&self) -> Channel {
+        let (progress, peer) = (self.progress.clone(), self.route.connection.peer.clone());
+        let mut channel = self.route.connection.channel.with_tenant(self.tenant.as_ref());
+        channel.record_progress = Some(Arc::new(move || record_progress(&progress, &peer)));
+        channel
     }
 
     pub fn create_admin_stub(&self) -> AdminClient<Channel> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use tiermem_proto::GroupKey;
+use tiermem_proto::{GroupKey, TokenId};
 use tokio::time::Instant;
 use tonic::codegen::http::HeaderValue;
 
@@ -59,7 +59,7 @@ pub struct Client {
     /// Set by [`Client::with_tenant`]. Each call of this handle must send it.
     pub(crate) selected_tenant: Option<HeaderValue>,
     /// Set by [`Client::with_forwarded_token`].
-    pub(crate) forwarded_token_id: Option<u64>,
+    pub(crate) forwarded_token_id: Option<TokenId>,
     /// Set by [`Client::with_forwarded_map_version`].
     pub(crate) forwarded_map_version: Option<u64>,
     /// Set by [`Client::with_forwarded_deadline`].
@@ -126,7 +126,7 @@ impl Client {
     }
 
     /// For a node that forwards calls: the leader refuses them if `token_id` has been revoked.
-    pub fn with_forwarded_token(self, token_id: Option<u64>) -> Self {
+    pub fn with_forwarded_token(self, token_id: Option<TokenId>) -> Self {
         Self { forwarded_token_id: token_id, ..self }
     }
 

@@ -15,7 +15,7 @@ use crate::{
 /// A sibling group: the unit of atomicity. The handle holds no state.
 #[derive(Clone, Debug)]
 pub struct Group {
-    client: Client,
+    pub(crate) client: Client,
     namespace: String,
     name: String,
 }

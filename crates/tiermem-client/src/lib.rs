@@ -21,6 +21,7 @@
 
 mod access;
 mod admin;
+mod appender;
 mod archive_claims;
 mod backup;
 mod call;
@@ -60,12 +61,15 @@ mod router;
 mod row_repair;
 mod search;
 mod shard_map;
+mod signed_tokens;
 mod socket_monitor;
 mod status;
 mod upgrade;
 mod upload;
+mod watch;
 mod window;
 
+pub use appender::Appender;
 pub use bytes::Bytes;
 pub use client::{Client, ClientOptions};
 pub use cluster_time::ClusterTime;
@@ -79,6 +83,7 @@ pub use placement::encode_ttl;
 pub use read::{ReadBuilder, Snapshot};
 pub use request_id::{format_request_id, parse_request_id};
 pub use search::SearchBuilder;
+pub use signed_tokens::TokenRights;
 pub use status::{probe_node_status, probe_node_status_within};
 pub use tiermem_proto::api::{
     Metric, NameRange, Object, RangeRead, RequestId, SearchHit, SearchResponse, StatResponse,
@@ -87,3 +92,4 @@ pub use tiermem_proto::api::{
 pub use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api, limits};
 pub use tiermem_security::{ClientCredentials, SecurityError, Token, TrustStore};
 pub use upload::REPLAY_LIMIT_BYTES;
+pub use watch::{Follower, Record, WatchStream};

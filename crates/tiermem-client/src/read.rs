@@ -135,6 +135,12 @@ impl ReadBuilder {
     pub async fn send(self) -> Result<Snapshot> {
         self.client.read(self.request).await.map(Snapshot::from)
     }
+
+    /// Sends the read, and returns `None`, without a transfer of data, if the group still has `version`.
+    pub async fn if_changed_since(mut self, version: u64) -> Result<Option<Snapshot>> {
+        self.request.if_changed_since = Some(version);
+        Ok(Some(self.send().await?).filter(|snapshot| snapshot.version != version))
+    }
 }
 
 impl IntoFuture for ReadBuilder {

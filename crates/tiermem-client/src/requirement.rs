@@ -24,6 +24,17 @@ pub(crate) struct Requirement {
 }
 
 impl Requirement {
+    pub const WATCHES: Self = Self {
+        feature: Feature::WATCHES,
+        field_description: "follows, waits and conditional reads",
+        needs_activation: false,
+    };
+    pub const SIGNED_TOKENS: Self = Self {
+        feature: Feature::SIGNED_TOKENS,
+        field_description: "signed tokens",
+        needs_activation: true,
+    };
+
     /// Of the requirements of several fields, the one with the newest version must be returned.
     pub fn find_for_commit(request: &CommitRequest) -> Option<Self> {
         if crate::limits::has_object_ttls(request) {
@@ -41,6 +52,9 @@ impl Requirement {
     }
 
     pub fn find_for_read(request: &ReadRequest) -> Option<Self> {
+        if request.if_changed_since.is_some() {
+            return Some(Self::WATCHES);
+        }
         request.objects.iter().any(|object| object.search_fields).then_some(Self {
             feature: Feature::SEARCH,
             field_description: "reads of search fields",

@@ -11,7 +11,7 @@ use http_body::{Body as _, Frame};
 use tonic::Status;
 use tonic::body::Body;
 
-use crate::api::pipeline_server::SERVICE_NAME as PIPELINE_SERVICE_NAME;
+use crate::api::{pipeline_server, watcher_server};
 
 #[derive(Clone, Default)]
 pub(crate) struct ResponseTracker(Arc<ResponseCounts>);
@@ -30,8 +30,8 @@ struct ResponseCounts {
 pub(crate) struct TrackedCall {
     counts: Arc<ResponseCounts>,
     initial_abandoned_count: u64,
-    /// The pipeline waits for a frame even while it has no call, so it never counts as awaited.
-    is_pipeline: bool,
+    /// A pipeline or a watch waits for a frame even while it is idle, so it never counts as awaited.
+    may_be_idle: bool,
     is_awaited: bool,
     is_finished: bool,
 }
@@ -47,7 +47,10 @@ impl ResponseTracker {
         TrackedCall {
             counts: self.0.clone(),
             initial_abandoned_count: self.0.abandoned_count.load(Relaxed),
-            is_pipeline: path.split('/').nth(1) == Some(PIPELINE_SERVICE_NAME),
+            may_be_idle: matches!(
+                path.split('/').nth(1),
+                Some(pipeline_server::SERVICE_NAME | watcher_server::SERVICE_NAME)
+            ),
             is_awaited: false,
             is_finished: false,
         }
@@ -68,7 +71,7 @@ impl TrackedCall {
     }
 
     fn set_awaited(&mut self, is_awaited: bool) {
-        if !self.is_pipeline && std::mem::replace(&mut self.is_awaited, is_awaited) != is_awaited {
+        if !self.may_be_idle && std::mem::replace(&mut self.is_awaited, is_awaited) != is_awaited {
             match is_awaited {
                 true => self.counts.awaited_count.fetch_add(1, Relaxed),
                 false => self.counts.awaited_count.fetch_sub(1, Relaxed),

@@ -3,6 +3,7 @@
 //! The table is part of the cluster map, so each node checks tokens without the control group.
 //! Token IDs are never reused: a node can tell a revoked token from one it has not heard of yet.
 
+mod revocations;
 mod token;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::limits::{check_limit, validate_bound, validate_tenant};
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind};
 
+pub use self::revocations::{MAX_SIGNED_LIFETIME, Revocation, Revocations, compute_tenant_key};
 pub use self::token::{TokenLimits, TokenRecord};
 
 /// Every node holds and stores the whole table.
@@ -79,7 +81,7 @@ pub fn create_token_denial(id: u64) -> Error {
 
 impl AccessTable {
     /// Fails if `token_id` has been revoked. `None` stands for a caller that cannot be revoked.
-    pub fn check_token(&self, token_id: Option<u64>) -> Result<(), Error> {
+    pub(crate) fn check_token(&self, token_id: Option<u64>) -> Result<(), Error> {
         let revoked_id = token_id.filter(|id| !self.tokens.contains_key(id));
         revoked_id.map_or(Ok(()), |id| Err(create_token_denial(id)))
     }

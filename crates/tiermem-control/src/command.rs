@@ -96,6 +96,8 @@ pub enum Command {
     RegisterNodes(Vec<NodeInfo>),
     /// As `Policy`, but a conflict unless the policy has the expected value.
     ChangePolicyIf(Box<crate::ClusterPolicy>, crate::PolicyCommand),
+    /// Revokes the signed tokens of one namespace.
+    RevokeSignedTokens(crate::Revocation),
 }
 
 impl ClusterMap {
@@ -132,6 +134,9 @@ impl ClusterMap {
             Command::RaiseFloors(floors) => self.extension.commit_floors.merge_floors(&floors),
             Command::Resume(newest) => self.resume_from(*newest),
             Command::Access(command) => self.change_access(command)?,
+            Command::RevokeSignedTokens(revocation) => {
+                self.extension.revocations.insert(&revocation, self.version + 1);
+            }
             Command::TenantDeletion(step) => self.apply_deletion_step(step)?,
             Command::Policy(command) => self.extension.policy.apply(command),
             Command::ChangePolicyIf(expected, command) => {

@@ -6,14 +6,17 @@
 //! neither of a delta nor of the result of one.
 //!
 //! From cluster version 6, a change of a floor counts as a change of its shard, so that the size of a
-//! delta does not depend on the number of shards.
+//! delta does not depend on the number of shards. From version 8, a delta has only the new revocations of
+//! signed tokens, and an empty access table in place of an unchanged one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{CommitFloors, NodeId, ShardId, ShardTable};
 
-use crate::{ClusterMap, MapExtension};
+use crate::{AccessTable, ClusterMap, MapExtension};
 
 /// The map version in which each entry last changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +83,11 @@ impl ClusterMap {
             if self.supports_large_maps() {
                 self.record_floor_changes(previous);
             }
+            if self.extension.cluster_version.supports(Feature::SIGNED_TOKENS)
+                && (self.extension.access_version == 0 || self.access != previous.access)
+            {
+                self.extension.access_version = self.version;
+            }
         }
     }
 
@@ -116,6 +124,7 @@ impl ClusterMap {
             let mut extension =
                 MapExtension { commit_floors: Default::default(), ..map.extension.0.clone() };
             (extension.archive.sequence, extension.archive.markers) = Default::default();
+            extension.revocations = Default::default();
             let (version, shards, entry_versions) = Default::default();
             Self { version, shards, entry_versions, extension: extension.into(), ..map.clone() }
         };
@@ -139,14 +148,23 @@ impl ClusterMap {
             shards: select_newer(self.entry_versions.shards.iter(), base_version).collect(),
         };
         let commit_floors = self.select_floors(&entry_versions);
+        // After an accepted loss, all nodes count as changed, and the base may be of another history.
+        let is_whole = entry_versions.nodes.len() == self.entry_versions.nodes.len();
+        let shared_version = if is_whole { 0 } else { base_version };
+        let revocations = self.extension.revocations.select_changes(shared_version);
+        let access = match (1..=shared_version).contains(&self.extension.access_version) {
+            true => Arc::new(AccessTable { tenants: BTreeMap::new(), ..Default::default() }),
+            false => self.access.clone(),
+        };
         let changes = Self {
             nodes: (entry_versions.nodes.keys())
                 .filter_map(|id| Some((*id, self.nodes.get(id)?.clone())))
                 .collect(),
             shards: select_entries(&self.shards, entry_versions.shards.keys()),
             split_requests: self.split_requests.clone(),
-            access: self.access.clone(),
-            extension: MapExtension { commit_floors, ..self.extension.0.clone() }.into(),
+            access,
+            extension: MapExtension { commit_floors, revocations, ..self.extension.0.clone() }
+                .into(),
             entry_versions,
             key_index: Default::default(),
             ..*self
@@ -177,7 +195,12 @@ impl ClusterMap {
             .shards
             .iter()
             .all(|(id, shard)| self.shards.get(id).is_some_and(|known| known.range == shard.range));
+        if map.access.tenants.is_empty() {
+            map.access = self.access.clone();
+        }
         if is_incremental {
+            map.extension.revocations =
+                self.extension.revocations.merge_changes(&map.extension.revocations);
             add_missing_nodes(&mut map.nodes, &self.nodes);
             add_missing_nodes(&mut map.entry_versions.nodes, &self.entry_versions.nodes);
             add_missing_shards(&mut map.shards, &self.shards);

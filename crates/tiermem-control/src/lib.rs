@@ -27,7 +27,8 @@ mod splits;
 mod tenant_deletion;
 
 pub use access::{
-    AccessCommand, AccessTable, Quota, TokenLimits, TokenRecord, create_token_denial,
+    AccessCommand, AccessTable, MAX_SIGNED_LIFETIME, Quota, Revocation, Revocations, TokenLimits,
+    TokenRecord, compute_tenant_key, create_token_denial,
 };
 pub use archive_state::{ArchiveCommand, ArchiveState};
 pub use assignment::{COPYSETS_PER_NODE, ReplicaMove, ShardChange};

@@ -53,6 +53,12 @@ pub struct MapExtension {
     /// The failed nodes whose repair is deferred.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub outages: crate::Outages,
+    /// The revocations of signed tokens.
+    #[serde(skip_serializing_if = "crate::Revocations::is_empty")]
+    pub revocations: crate::Revocations,
+    /// The map version in which the access table last changed; 0 before cluster version 8.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub access_version: u64,
     /// The newest version that the control log has activated.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,

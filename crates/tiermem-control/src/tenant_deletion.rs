@@ -12,9 +12,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, ShardId, limits};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{AccessCommand, ClusterMap};
+use crate::{AccessCommand, ClusterMap, compute_tenant_key};
 
 /// What keeps a tenant apart from deleted tenants of the same name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +59,11 @@ impl ClusterMap {
 
     /// The map version in which the latest deletion of a tenant with the name `tenant` began.
     pub fn find_deletion_version(&self, tenant: &str) -> Option<u64> {
-        self.extension.tenant_deletions.deletion_versions.get(&xxh3_64(tenant.as_bytes())).copied()
+        self.find_deletion_version_by_key(compute_tenant_key(tenant))
+    }
+
+    pub(crate) fn find_deletion_version_by_key(&self, tenant_key: u64) -> Option<u64> {
+        self.extension.tenant_deletions.deletion_versions.get(&tenant_key).copied()
     }
 
     /// Whether the start key of `shard` may have a group name of a deleted predecessor of `tenant`.
@@ -118,7 +121,7 @@ impl ClusterMap {
                     deletions.latest_version = self.version + 1;
                     Arc::make_mut(&mut deletions.incarnations).remove(&name);
                     Arc::make_mut(&mut deletions.deletion_versions)
-                        .insert(xxh3_64(name.as_bytes()), deletions.latest_version);
+                        .insert(compute_tenant_key(&name), deletions.latest_version);
                     deletions.pending.insert(name, deletions.latest_version);
                 }
             }

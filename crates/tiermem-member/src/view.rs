@@ -184,6 +184,8 @@ pub struct ClusterView {
     pub version_refusal: OnceLock<String>,
     /// Whether the data directory may be a copy.
     pub history: DirectoryHistory,
+    /// Notified after the adoption of a map with other tenants, tokens or revocations.
+    pub access_change_signal: tokio::sync::Notify,
     record: RwLock<ClusterRecord>,
     /// See [`Self::confirm_floors`].
     are_floors_confirmed: AtomicBool,
@@ -204,6 +206,7 @@ impl ClusterView {
             restore_id: record.map.get_restore_id(),
             addresses: AddressBook::default(),
             version_refusal: OnceLock::new(),
+            access_change_signal: Default::default(),
             record: RwLock::new(record),
             are_floors_confirmed: AtomicBool::new(false),
             released_term_sum: AtomicU64::new(0),
@@ -358,7 +361,12 @@ impl ClusterView {
             }
             let ClusterRecord { map: previous, map_log, .. } = &mut *record;
             let delta_rows = map_log.append_map(previous, &map);
+            let has_access_changed = previous.access != map.access
+                || previous.extension.revocations != map.extension.revocations;
             record.replace_map(Arc::new(map));
+            if has_access_changed {
+                self.access_change_signal.notify_waiters();
+            }
             let mut rows = delta_rows.unwrap_or_else(|| record.create_checkpoint());
             if get_ownership(&record.map).lineage.position.generation != position.generation {
                 rows.push(self.history.enter_new_history());

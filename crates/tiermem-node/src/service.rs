@@ -190,6 +190,27 @@ impl NodeService {
         Box::pin(async move { data::export_group(self.get_node()?, tenant, request).await })
     }
 
+    /// Reads one response of `Watcher.Watch`, without waiting.
+    pub fn read_changes<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::WatchRequest,
+    ) -> BoxFuture<'a, Result<api::WatchResponse>> {
+        Box::pin(async move { data::read_changes(self.get_node()?, tenant, request).await })
+    }
+
+    /// Waits until a response can follow the one with `known_version`, after which `request` continues.
+    pub fn wait_for_changes<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::WatchRequest,
+        known_version: u64,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            data::wait_for_changes(self.get_node()?, tenant, request, known_version).await
+        })
+    }
+
     /// Serves `Memory.Stat`.
     pub fn stat<'a>(
         &'a self,

@@ -40,7 +40,8 @@ impl PeerCall for AdoptDelta {
 
 /// A crash must not bring a revoked token back.
 async fn flush_token_changes(member: &Member) -> Result<()> {
-    if member.get_map().access.last_token_id > 0 {
+    let map = member.get_map();
+    if map.access.last_token_id > 0 || !map.extension.revocations.is_empty() {
         member.environment.index.flush().await?;
     }
     Ok(())

@@ -96,6 +96,7 @@ impl HostedReplica {
             attachments: Default::default(),
             halt: Default::default(),
             key_log: Default::default(),
+            watchers: Default::default(),
             leadership_end_signal: Default::default(),
         });
         host.shards.write().insert(id, shard.clone());
@@ -177,6 +178,7 @@ impl HostedReplica {
             host.member.cluster.learn_shard(request.child, &request.key);
         }
         *self.shard.range.write() = Some(range);
+        self.shard.watchers.signal_all();
         Ok(())
     }
 

@@ -37,6 +37,7 @@ mod snapshot_sessions;
 mod startup;
 mod term_reports;
 mod waiters;
+mod watchers;
 
 pub use attachments::{
     AttachedCopies, AttachedCopy, AttachmentState, MIN_SEPARATED_BYTES, select_lifetime,
@@ -58,3 +59,4 @@ pub use log_writer::STALL_CODE;
 pub use owner_calls::{OwnerReply, SCAN_TIMEOUT};
 pub use shard::{Shard, ShardView};
 pub use startup::start_replicas;
+pub use watchers::GroupWatcher;

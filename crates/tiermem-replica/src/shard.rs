@@ -106,6 +106,7 @@ pub struct Shard {
     pub(crate) halt: parking_lot::Mutex<HaltState>,
     /// Present from the first backup of a leader until the end of its term, unless it overflows.
     pub(crate) key_log: parking_lot::Mutex<Option<KeyLog>>,
+    pub(crate) watchers: crate::watchers::Watchers,
 }
 
 impl Shard {
@@ -198,11 +199,12 @@ impl Shard {
         Ok(self.get_applied_version()?.max(ClusterVersion::MIN_SERVED))
     }
 
-    /// Calls `write_changes`, and records the keys of `changes` in the same step.
+    /// Calls `write_changes`, and records the keys of `changes` in the same step. Then it wakes their watchers.
     pub(crate) fn write_with_key_log(&self, changes: &Changes, write_changes: impl FnOnce()) {
         let mut log = self.key_log.lock();
         log.take_if(|log| !log.record_keys(changes.list_keys()));
         write_changes();
+        self.watchers.signal_changes(changes);
     }
 
     /// Returns the applied rows with the keys that were written since the previous call, and starts a

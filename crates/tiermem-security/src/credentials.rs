@@ -153,6 +153,11 @@ impl Credentials {
         Token::new(None, 0, &derive_secret(&self.root_secret, "node token"))
     }
 
+    /// The key of the signed tokens.
+    pub fn derive_signing_key(&self) -> [u8; 32] {
+        derive_secret(&self.root_secret, "signed tokens").compute_hash()
+    }
+
     /// What a node uses as a client of other nodes.
     pub fn derive_node_client_credentials(&self) -> ClientCredentials {
         let ca_certificate = Some(self.trust_store.clone());

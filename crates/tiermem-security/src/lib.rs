@@ -34,5 +34,8 @@ pub use listener::{
 pub use resolver::Resolver;
 pub use socket::Socket;
 pub use tls::{Acceptor, Connector, Stream};
-pub use token::{Secret, SecretHash, Token, TokenParts, compute_sha256, strip_bearer_scheme};
+pub use token::{
+    MAX_SIGNED_TOKEN_BYTES, Secret, SecretHash, Token, TokenParts, compute_sha256,
+    strip_bearer_scheme,
+};
 pub use trust::{SERVER_NAME, TrustStore};

@@ -1,7 +1,8 @@
 //! Bearer tokens: `tiermem.TENANT.ID.SECRET`, where an admin token has an empty tenant.
 //!
 //! The tenant is part of the token because clients need it to compute shard keys. A secret has
-//! 256 random bits, so one unsalted SHA-256 protects it at rest.
+//! 256 random bits, so one unsalted SHA-256 protects it at rest. A signed token has a PASETO in place of
+//! the secret, and the ID of its signer.
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,6 +15,9 @@ use crate::SecurityError;
 
 const PREFIX: &str = "tiermem";
 const SECRET_BYTES: usize = 32;
+const PASETO_PREFIX: &str = "v4.local.";
+/// The longest PASETO of a signed token. Common proxies accept a header with it.
+pub const MAX_SIGNED_TOKEN_BYTES: usize = 8000;
 
 /// The SHA-256 of a secret. Comparing hashes reveals nothing about the secret through timing.
 pub type SecretHash = [u8; 32];
@@ -65,7 +69,7 @@ pub fn compute_sha256(parts: &[&[u8]]) -> [u8; 32] {
 }
 
 /// What a token claims. Only a comparison of `secret_hash` with a stored one proves it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct TokenParts<'a> {
     /// `None` for an admin token.
     pub tenant: Option<&'a str>,
@@ -73,6 +77,21 @@ pub struct TokenParts<'a> {
     pub id: u64,
     /// The hash of the secret.
     pub secret_hash: SecretHash,
+    /// The secret of a signed token, which has a tenant. Only its decryption proves it.
+    pub paseto: Option<&'a str>,
+}
+
+impl fmt::Debug for TokenParts<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("TokenParts");
+        fields.field("tenant", &self.tenant).field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+fn is_paseto(text: &str) -> bool {
+    let is_base64 = |byte: u8| byte.is_ascii_alphanumeric() | (byte == b'-') | (byte == b'_');
+    text.len() <= MAX_SIGNED_TOKEN_BYTES
+        && text.strip_prefix(PASETO_PREFIX).is_some_and(|body| body.bytes().all(is_base64))
 }
 
 impl<'a> TokenParts<'a> {
@@ -81,12 +100,14 @@ impl<'a> TokenParts<'a> {
         let mut fields = text.splitn(4, '.');
         let [prefix, tenant, id, secret] = std::array::from_fn(|_| fields.next().unwrap_or(""));
         let tenant = Some(tenant).filter(|tenant| !tenant.is_empty());
+        let paseto = Some(secret).filter(|secret| tenant.is_some() && is_paseto(secret));
+        let is_secret = secret.len() == 2 * SECRET_BYTES
+            && secret.bytes().fold(true, |is_hex, byte| is_hex & byte.is_ascii_hexdigit());
         let is_valid = prefix == PREFIX
             && tenant.is_none_or(|tenant| validate_tenant(tenant).is_ok())
-            && secret.len() == 2 * SECRET_BYTES
-            && secret.bytes().fold(true, |is_hex, byte| is_hex & byte.is_ascii_hexdigit());
+            && (is_secret || paseto.is_some());
         let id = id.parse().ok().filter(|_| is_valid)?;
-        Some(Self { tenant, id, secret_hash: compute_sha256(&[secret.as_bytes()]) })
+        Some(Self { tenant, id, secret_hash: compute_sha256(&[secret.as_bytes()]), paseto })
     }
 }
 
@@ -138,7 +159,8 @@ mod tests {
         for tenant in [None, Some("team-a")] {
             let token = Token::new(tenant, 7, &secret);
             let parsed = Token::parse(&format!("{}\n", token.expose()), "test").unwrap();
-            let expected = TokenParts { tenant, id: 7, secret_hash: secret.compute_hash() };
+            let expected =
+                TokenParts { tenant, id: 7, secret_hash: secret.compute_hash(), paseto: None };
             assert_eq!(parsed.get_parts(), expected);
             assert!(!format!("{parsed:?}{secret:?}").contains(secret.expose()));
         }
@@ -153,6 +175,8 @@ mod tests {
             format!("other.a.1.{secret}"),
             format!("tiermem.A B.1.{secret}"),
             format!("tiermem.a.x.{secret}"),
+            format!("tiermem..0.v4.local.{secret}"),
+            format!("tiermem.a.0.v4.local.{secret}\r\nx"),
             format!("tiermem.a.1.{secret}0"),
             format!("tiermem.a.1.{}\u{7f}", &secret[1..]),
         ] {

@@ -5,22 +5,27 @@
 //!   as soon as the cluster map of this node has it, and counts the request.
 //! - Both read only local state, so they work while the control group is down.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, ORIGIN};
-use tiermem_control::{AccessTable, ClusterMap, TokenLimits, create_token_denial};
+use tiermem_control::{
+    AccessTable, ClusterMap, TokenLimits, compute_tenant_key, create_token_denial,
+};
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{
     DEFAULT_TENANT, Error, ErrorKind, FORWARDED_MAP_VERSION_METADATA_KEY,
-    FORWARDED_TOKEN_METADATA_KEY, GroupKey, Result, TENANT_METADATA_KEY, TimeBounds, api, limits,
+    FORWARDED_TOKEN_METADATA_KEY, Grant, GroupKey, Result, TENANT_METADATA_KEY, TimeBounds,
+    TokenId, api, limits,
 };
 use tiermem_security::{Credentials, SecretHash, TokenParts, strip_bearer_scheme};
 
 use crate::gateway::confirm_map;
 use crate::hidden_boundaries::{CursorAliases, hide_boundaries};
 use crate::rate_limit::RateLimiter;
+use crate::signed_token::{Claims, SigningKey};
 
 /// An authenticated caller.
 #[derive(Clone, Debug)]
@@ -28,13 +33,17 @@ pub(crate) struct Principal {
     role: Role,
     /// The tenant of the token, or the one that an admin has selected. `None` is the default.
     tenant: Option<Arc<str>>,
-    /// `None` if the token is not in the access table, and so cannot be revoked. In a forwarded
+    /// `None` if the token is neither in the access table nor signed, and so cannot be revoked. In a forwarded
     /// call it is that of the first caller, because the forwarding node may have an older map.
-    pub token_id: Option<u64>,
+    pub token_id: Option<TokenId>,
     /// The map version in which a forwarding node has authorized the call, or else `u64::MAX`.
     map_version: u64,
     /// The limits of `token_id`.
     pub limits: TokenLimits,
+    /// Present for a signed token.
+    pub claims: Option<Arc<Claims>>,
+    /// Identifies the token of the credentials directory that is, or has first signed, this token; or 0.
+    pub fingerprint: u64,
     pub client_address: SocketAddr,
 }
 
@@ -103,9 +112,48 @@ impl Principal {
         }
     }
 
-    /// Fails if `table` shows that the token has been revoked.
-    pub fn require_valid_token(&self, table: &AccessTable) -> Result<()> {
-        table.check_token(self.token_id)
+    /// Fails if `map` shows that the token has been revoked.
+    pub fn require_valid_token(&self, map: &ClusterMap) -> Result<()> {
+        map.check_token(self.token_id)
+    }
+
+    /// The ID in `token list` of the token or of its first signer, or 0.
+    pub fn get_stored_id(&self) -> u64 {
+        self.token_id.map_or(0, |id| id.stored_id)
+    }
+
+    fn get_read_namespaces(&self) -> &[String] {
+        self.claims.as_ref().map_or(&[], |claims| &claims.read_namespaces)
+    }
+
+    /// The namespaces that the token may read, in ascending order, or `None` if it may read all.
+    pub fn list_readable_namespaces(&self) -> Option<BTreeSet<&str>> {
+        let others = self.get_read_namespaces().iter().map(String::as_str);
+        Some(others.chain([self.limits.namespace.as_deref()?]).collect())
+    }
+
+    /// Fails unless the token may read `namespace`.
+    pub fn check_read(&self, namespace: &str) -> Result<()> {
+        match self.get_read_namespaces().iter().any(|name| name == namespace) {
+            true => Ok(()),
+            false => self.limits.check_namespace(namespace),
+        }
+    }
+
+    /// Fails unless the token may change `namespace`, or with `None`, all namespaces.
+    pub fn check_write(&self, namespace: Option<&str>) -> Result<()> {
+        if self.claims.as_ref().is_some_and(|claims| claims.is_read_only) {
+            return Err(create_denial("the token is read-only"));
+        }
+        match self.limits.namespace.as_deref() {
+            Some(own) if namespace != Some(own) => Err(create_denial(
+                match namespace.is_some_and(|name| self.check_read(name).is_ok()) {
+                    true => "the token may only read this namespace",
+                    false => "the token is limited to another namespace",
+                },
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// The aliases in the cursors of `request`. An admin, and so a forwarding node, has none.
@@ -155,6 +203,11 @@ pub(crate) struct AccessControl {
     /// The tokens of the credentials directory. If there is none, callers need no token.
     file_tokens: Vec<SecretHash>,
     rate_limiter: RateLimiter,
+    pub signing_key: SigningKey,
+}
+
+fn compute_fingerprint(hash: &SecretHash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| hash[index])).max(1)
 }
 
 pub(crate) fn create_denial(message: impl Into<String>) -> Error {
@@ -178,7 +231,11 @@ impl AccessControl {
         let node_token = credentials.map(Credentials::derive_node_token);
         let tokens = node_token.iter().chain(credentials.and_then(Credentials::get_admin_token));
         let file_tokens = tokens.map(|token| token.get_parts().secret_hash).collect();
-        Self { file_tokens, rate_limiter: RateLimiter::default() }
+        Self {
+            file_tokens,
+            rate_limiter: RateLimiter::default(),
+            signing_key: SigningKey::new(credentials),
+        }
     }
 
     /// Whether every call needs a token.
@@ -212,12 +269,14 @@ impl AccessControl {
         if principal.token_id.is_some() {
             return Ok(principal);
         }
-        let map_version = parse_number_header(headers, FORWARDED_MAP_VERSION_METADATA_KEY)?;
+        let map_version =
+            parse_header(headers, FORWARDED_MAP_VERSION_METADATA_KEY, |text| text.parse().ok())?;
         principal.map_version = map_version.unwrap_or(u64::MAX);
-        if let Some(id) = parse_number_header(headers, FORWARDED_TOKEN_METADATA_KEY)? {
-            let table = &get_map(service)?.access;
+        if let Some(token_id) = parse_header(headers, FORWARDED_TOKEN_METADATA_KEY, TokenId::parse)?
+        {
+            let (table, id) = (&get_map(service)?.access, token_id.stored_id);
             check_token_is_known(table, id)?;
-            principal.token_id = Some(id);
+            principal.token_id = Some(token_id);
             // `admit` refuses a token that is not in the table.
             principal.limits =
                 table.tokens.get(&id).map(|token| token.limits.clone()).unwrap_or_default();
@@ -236,7 +295,7 @@ impl AccessControl {
             return Ok(());
         }
         let (map, tenant) = (get_map(service)?, principal.get_tenant());
-        principal.require_valid_token(&map.access)?;
+        principal.require_valid_token(&map)?;
         if principal.limits.expiry_time_us.is_some() {
             let clock = &service.get_node()?.member.clock;
             // Only the estimate includes a recent pause, and only the last round excludes a jump.
@@ -272,6 +331,8 @@ impl AccessControl {
             token_id: None,
             map_version: u64::MAX,
             limits: TokenLimits::default(),
+            claims: None,
+            fingerprint: 0,
             client_address,
         };
         let Some(token) = token else {
@@ -285,19 +346,68 @@ impl AccessControl {
         let parts = TokenParts::parse(token).ok_or_else(|| {
             create_denial("the token is not of the form tiermem.TENANT.ID.SECRET")
         })?;
-        if parts.id != 0 && service.get_node().is_err() {
+        if (parts.id != 0 || parts.paseto.is_some()) && service.get_node().is_err() {
             return Err(Error::unavailable(format!(
                 "node {:?} belongs to no cluster yet, so it accepts only the token in its admin.token",
                 service.options.info.name
             )));
         }
+        if let (Some(tenant), Some(paseto)) = (parts.tenant, parts.paseto) {
+            let claims = self.signing_key.verify_claims(tenant, parts.id, paseto)?;
+            return self.accept_claims(
+                &*get_map(service)?,
+                (tenant, parts.id),
+                claims,
+                client_address,
+            );
+        }
         if parts.id != 0 {
             return verify_stored_token(&get_map(service)?.access, parts, client_address);
         }
         match parts.tenant.is_none() && self.file_tokens.contains(&parts.secret_hash) {
-            true => Ok(operator),
+            true => {
+                Ok(Principal { fingerprint: compute_fingerprint(&parts.secret_hash), ..operator })
+            }
             false => Err(create_denial("the token is not the admin.token of this node")),
         }
+    }
+
+    /// Turns the verified `claims` of a signed token into a principal, unless the token has been revoked.
+    fn accept_claims(
+        &self,
+        map: &ClusterMap,
+        (tenant, stored_id): (&str, u64),
+        claims: Claims,
+        client_address: SocketAddr,
+    ) -> Result<Principal> {
+        let Claims { generation, namespace_keys, signer_fingerprint: fingerprint, .. } = claims;
+        if claims.cluster_identity != map.compute_identity() {
+            return Err(create_denial(
+                "the token was signed by another cluster, or before a restore",
+            ));
+        }
+        if fingerprint != 0
+            && !self.file_tokens.iter().any(|hash| compute_fingerprint(hash) == fingerprint)
+        {
+            return Err(create_denial(
+                "the signer of the token is not the admin.token of this node",
+            ));
+        }
+        let grant = Grant { generation, tenant_key: compute_tenant_key(tenant), namespace_keys };
+        let token_id = Some(TokenId { stored_id, grant: Some(grant) });
+        check_token_is_known(&map.access, stored_id)?;
+        map.check_token(token_id)?;
+        let namespace = claims.namespace.as_deref().map(Arc::from);
+        Ok(Principal {
+            role: Role::Tenant,
+            tenant: Some(tenant.into()),
+            token_id,
+            map_version: u64::MAX,
+            limits: TokenLimits { namespace, expiry_time_us: Some(claims.expiry_time_us) },
+            claims: Some(Arc::new(claims)),
+            fingerprint,
+            client_address,
+        })
     }
 }
 
@@ -320,9 +430,13 @@ fn extract_bearer_token(headers: &HeaderMap) -> Result<Option<&str>> {
     token.map(Some).ok_or_else(|| create_denial("the authorization entry is not `Bearer TOKEN`"))
 }
 
-fn parse_number_header(headers: &HeaderMap, name: &str) -> Result<Option<u64>> {
+fn parse_header<T>(
+    headers: &HeaderMap,
+    name: &str,
+    parse: fn(&str) -> Option<T>,
+) -> Result<Option<T>> {
     let Some(value) = headers.get(name) else { return Ok(None) };
-    let number = value.to_str().ok().and_then(|text| text.parse().ok());
+    let number = value.to_str().ok().and_then(parse);
     number.map(Some).ok_or_else(|| create_denial(format!("{name} is {value:?}, expected a number")))
 }
 
@@ -341,7 +455,7 @@ fn verify_stored_token(
     client_address: SocketAddr,
 ) -> Result<Principal> {
     let is_for_metrics = is_metrics_token(table, &parts);
-    let TokenParts { tenant, id, secret_hash } = parts;
+    let TokenParts { tenant, id, secret_hash, .. } = parts;
     check_token_is_known(table, id)?;
     let record = (table.tokens.get(&id))
         .filter(|record| record.secret_hash == secret_hash)
@@ -355,9 +469,11 @@ fn verify_stored_token(
     Ok(Principal {
         role,
         tenant: record.tenant.clone(),
-        token_id: Some(id),
+        token_id: Some(id.into()),
         map_version: u64::MAX,
         limits: record.limits.clone(),
+        claims: None,
+        fingerprint: 0,
         client_address,
     })
 }

@@ -195,16 +195,15 @@ impl Access for Gateway {
         let command = AccessCommand::CreateToken(record);
         let request_id = extract_request_id(&request)?;
         let change = service.change_access_with_permit(command, request_id, permit);
-        let table = match (run_change(&service, change).await, request_id) {
+        let map = match (run_change(&service, change).await, request_id) {
             (Err(error), Some(id)) if error.kind() == ErrorKind::RequestExpired => {
                 resolve_expired_creation(&service, id, &secret_hash, error).await?
             }
             (result, _) => result?,
-        }
-        .access;
+        };
         // Only now is the map of this node certain to have a revocation of the caller's token.
-        get_principal(&request)?.require_valid_token(&table)?;
-        let id = table.find_token(&secret_hash);
+        get_principal(&request)?.require_valid_token(&map)?;
+        let id = map.access.find_token(&secret_hash);
         let id = id.ok_or_else(|| {
             Error::new(ErrorKind::Conflict, "the token was revoked during its creation")
         })?;

@@ -1,7 +1,7 @@
 //! The layer in front of all gRPC services.
 //!
 //! A call is authenticated before its message is read, so a caller without a token costs no
-//! buffer. Every service but the two for data requires the admin role, whatever its methods do.
+//! buffer. Every service but those for data requires the admin role, whatever its methods do.
 //! The messages of a data call are counted against the share of its tenant.
 
 use std::net::SocketAddr;
@@ -25,7 +25,7 @@ use crate::account::StreamAccount;
 use crate::audit::AuditedCall;
 use crate::data_service::DataService;
 use crate::flow_control::connections::{
-    StreamPermit, admit_stream, begin_data_call, get_connection,
+    StreamPermit, admit_stream, admit_watch, begin_data_call, get_connection,
 };
 use crate::flow_control::response_body::ResponseBody;
 use crate::gateway::Gateway;
@@ -85,6 +85,9 @@ fn accept_call(gateway: &Arc<Gateway>, request: &mut Request<Body>) -> Result<Ac
     let stream_permit = match method {
         // It has a resource of its own.
         Some(DataMethod::Pipeline) => StreamPermit::default(),
+        Some(DataMethod::Watch) => {
+            admit_watch(&service, FlowId::of_tenant(principal.get_tenant()))?
+        }
         Some(_) => {
             admit_stream(&service, request.extensions(), FlowId::of_tenant(principal.get_tenant()))?
         }
@@ -113,8 +116,9 @@ fn begin_call(
     method: Option<DataMethod>,
 ) -> Result<Option<CallGuard>> {
     match method {
-        // The stream stays open while it is idle, so each of its calls has a guard instead.
-        Some(DataMethod::Pipeline) => {
+        // The stream stays open while it is idle, so each call of a pipeline has a guard instead. A watch
+        // continues on a new connection.
+        Some(DataMethod::Pipeline | DataMethod::Watch) => {
             drop(connection.begin_call());
             Ok(None)
         }
@@ -137,7 +141,7 @@ impl AcceptedCall {
             let mut charged_body = ResponseBody::new(body, account);
             data_service.into_iter().for_each(|service| charged_body.require_access(service));
             // The other writes have empty responses, which are never refused.
-            if matches!(method, DataMethod::Read | DataMethod::Other) {
+            if matches!(method, DataMethod::Read | DataMethod::Watch | DataMethod::Other) {
                 charged_body.allow_refusal();
             }
             body = Body::new(charged_body);

@@ -7,8 +7,10 @@
 mod authorization;
 mod forwarded_upload;
 mod search;
+mod signed_tokens;
 mod streams;
 mod unary;
+mod watch;
 
 use std::sync::Arc;
 
@@ -100,6 +102,9 @@ impl DataService {
         let mut timer = self.gateway.request_metrics.start_timer(T::OPERATION);
         timer.may_forward = options.may_forward;
         let call = T::OPERATION.get_label();
+        if matches!(effect, Effect::Possible) {
+            timer.check(self.check_write(call, request.get_namespace()))?;
+        }
         let caller = timer.check(self.authorize(call, request.get_namespace(), metering).await)?;
         let namespace = request.get_namespace().unwrap_or_default();
         let trace = self.begin_trace(T::OPERATION, namespace, request.get_group());

@@ -31,6 +31,8 @@ pub(crate) struct Gateway {
     pub access: Arc<AccessControl>,
     /// The turns of `CreateToken` and `PutTenant`.
     pub access_changes: Semaphore,
+    /// The turns of `RevokeSignedTokens`. Any tenant may call it, so it must not delay those of an admin.
+    pub revocations: Semaphore,
     pub audit_log: Arc<AuditLog>,
     pub request_metrics: Arc<RequestMetrics>,
     /// For calls to the gRPC API of other nodes.
@@ -67,6 +69,7 @@ impl Gateway {
             forwarder,
             access,
             access_changes: Semaphore::new(MAX_CONCURRENT_CHANGES),
+            revocations: Semaphore::new(MAX_CONCURRENT_CHANGES),
             audit_log: Arc::default(),
             request_metrics,
             client_credentials,
@@ -166,7 +169,7 @@ pub(crate) async fn confirm_token(
     principal: &Principal,
 ) -> Result<Result<()>> {
     let (node, refresh) = (service.get_node()?, confirm_map(service).await);
-    principal.require_valid_token(&node.member.get_map().access)?;
+    principal.require_valid_token(&node.member.get_map())?;
     if let (Err(error), Some(id)) = (&refresh, principal.token_id) {
         return Err(Error::unavailable(format!(
             "cannot check whether token {id} has been revoked: {error}; use the admin.token of \

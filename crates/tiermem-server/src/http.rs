@@ -19,4 +19,6 @@ mod read;
 mod request_body;
 mod routes;
 mod search;
+mod tokens;
 mod types;
+mod watch;

@@ -29,6 +29,7 @@ mod options;
 mod pipeline_service;
 mod rate_limit;
 mod security;
+mod signed_token;
 #[cfg(test)]
 mod tests;
 mod token_limits;

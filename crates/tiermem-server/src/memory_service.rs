@@ -1,10 +1,12 @@
-//! The `Memory` service of gRPC. It converts calls for the [`DataService`], and their results back.
+//! The `Memory`, `Watcher` and `SignedTokens` services of gRPC. They convert calls for the [`DataService`], and their results back.
 
 use std::sync::Arc;
 
 use futures::stream::{BoxStream, ErrInto};
 use futures::{StreamExt, TryStreamExt};
 use tiermem_proto::api::memory_server::Memory;
+use tiermem_proto::api::signed_tokens_server::SignedTokens;
+use tiermem_proto::api::watcher_server::Watcher;
 use tiermem_proto::{DIRECT_METADATA_KEY, Error, Result, api};
 use tonic::{Request, Response, Status, Streaming};
 
@@ -141,5 +143,34 @@ impl Memory for MemoryService {
     async fn get_routing(&self, request: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
         let (service, _) = self.decode_call(&request)?;
         Ok(Response::new(service.get_routing(request.into_inner()).await?))
+    }
+}
+
+#[tonic::async_trait]
+impl Watcher for MemoryService {
+    type WatchStream = PartStream<api::WatchResponse>;
+
+    async fn watch(&self, request: Request<api::WatchRequest>) -> Reply<Self::WatchStream> {
+        let ((service, options), account) = (self.decode_call(&request)?, get_account(&request)?);
+        Ok(Response::new(service.watch(options, account, request.into_inner()).await?.err_into()))
+    }
+}
+
+#[tonic::async_trait]
+impl SignedTokens for MemoryService {
+    async fn sign_token(
+        &self,
+        request: Request<api::SignTokenRequest>,
+    ) -> Reply<api::SignTokenResponse> {
+        let (service, _) = self.decode_call(&request)?;
+        Ok(Response::new(service.sign_token(request.into_inner()).await?))
+    }
+
+    async fn revoke_signed_tokens(
+        &self,
+        request: Request<api::RevokeSignedTokensRequest>,
+    ) -> Reply<api::RevokeSignedTokensResponse> {
+        let (service, _) = self.decode_call(&request)?;
+        Ok(Response::new(service.revoke_signed_tokens(request.into_inner()).await?))
     }
 }

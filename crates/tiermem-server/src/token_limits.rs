@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiermem_control::{AccessCommand, TokenLimits};
 use tiermem_node::NodeService;
-use tiermem_proto::{Error, Result, api, limits};
+use tiermem_proto::{Error, Result, TimeBounds, api, limits};
 
 use crate::gateway::{Effect, run_until_stopped};
 
@@ -35,7 +35,14 @@ async fn compute_expiry_time(service: &NodeService, lifetime_us: u64) -> Result<
     let quantity = "the lifetime of the token in microseconds";
     limits::check_limit(quantity, lifetime_us, MAX_LIFETIME.as_micros() as u64)?;
     let clock = &service.get_node()?.member.clock;
-    let bounds = run_until_stopped(service, Effect::None, clock.sample_bounds()).await?;
+    add_lifetime(
+        run_until_stopped(service, Effect::None, clock.sample_bounds()).await?,
+        lifetime_us,
+    )
+}
+
+/// The expiry time of a token that is created within `bounds`.
+pub(crate) fn add_lifetime(bounds: TimeBounds, lifetime_us: u64) -> Result<u64> {
     // The end of a wide interval may be years ahead, and the token would be valid until then.
     if !bounds.is_precise() {
         return Err(Error::unavailable(format!(

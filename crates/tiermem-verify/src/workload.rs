@@ -3,6 +3,7 @@
 mod byte_ranges;
 mod object_ttls;
 mod searches;
+mod watches;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -16,6 +17,7 @@ use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api};
 
 pub(crate) use self::byte_ranges::clamp_range;
 pub(crate) use self::object_ttls::count_short_ttls;
+pub(crate) use self::watches::{MAX_WATCH_WAIT, WatchStore};
 use crate::history::{CORRUPT, Call, Commit, CommitOutcome, Recorder, Snapshot, WriteId};
 
 const OBJECT_COUNT: u8 = 4;
@@ -83,6 +85,7 @@ pub struct Workload {
     pub counts: Counts,
     /// The group and the logical end time of each call that set a short TTL.
     pub(crate) short_ttls: parking_lot::Mutex<Vec<(String, i64)>>,
+    watch_events: parking_lot::Mutex<Vec<watches::WatchEvent>>,
     write_count: AtomicU64,
     has_searches: AtomicBool,
     has_object_ttls: AtomicBool,
@@ -123,6 +126,7 @@ impl Workload {
             recorder: Recorder::default(),
             counts: Counts::default(),
             short_ttls: Default::default(),
+            watch_events: Default::default(),
             write_count: AtomicU64::new(0),
             has_searches: AtomicBool::new(false),
             has_object_ttls: AtomicBool::new(false),

@@ -17,6 +17,7 @@ fn seeds_keep_the_guarantees() {
     assert!(summaries.iter().any(|summary| summary.drain_count > 0), "no drain completed");
     assert!(summaries.iter().any(|summary| summary.split_count > 0), "no shard split");
     assert!(summaries.iter().any(|s| s.partly_cold_group_count > 0), "no group was partly cold");
+    assert!(summaries.iter().any(|s| s.followed_record_count > 0), "no record was followed");
     assert!(summaries.iter().any(|s| s.trimmed_read_count > 0), "no trimmed trace was read");
     assert!(summaries.iter().any(|summary| summary.restore_count > 0), "no restore");
     assert!(summaries.iter().any(|summary| summary.expiry_count > 0), "no group expired");
@@ -57,6 +58,7 @@ fn seed_with_all_shapes_replays_exactly() {
         has_write_mode_changes: true,
         has_several_services: true,
         has_disk_stalls: true,
+        has_follower: true,
     };
     let run = move || run_seed_with_shape(1005, shape).unwrap();
     assert_eq!(run(), std::thread::spawn(run).join().unwrap());

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tiermem_client::api::{CreateTokenRequest, LimitedToken, PutTenantRequest, Tenant, TokenInfo};
-use tiermem_client::{Client, limits};
+use tiermem_client::{Client, TokenRights, limits};
 use tiermem_proto::round_up_to_microseconds;
 
 use crate::connection::{Connection, ReportArguments};
@@ -85,7 +85,32 @@ pub enum TokenCommand {
         #[command(flatten)]
         connection: Connection,
     },
-    /// List the tokens, without their secrets
+    /// Sign a token with at most the rights of your own, and print it; the cluster does not store it
+    Sign {
+        /// Limit the token to this namespace
+        #[arg(long, value_name = "NAME")]
+        namespace: Option<String>,
+        /// Let it also read this namespace; repeat the option for up to 32
+        #[arg(long = "read-namespace", value_name = "NAME", requires = "namespace")]
+        read_namespaces: Vec<String>,
+        /// Let it change nothing
+        #[arg(long)]
+        read_only: bool,
+        /// Let it expire after this time, at most 7d
+        #[arg(long, value_name = "DURATION", default_value = "1h")]
+        #[arg(value_parser = humantime::parse_duration)]
+        expires_in: Duration,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Revoke the tokens that have been signed for a namespace so far
+    RevokeSigned {
+        /// The --namespace of `token sign`
+        namespace: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// List the stored tokens, without their secrets
     List(ReportArguments),
     /// Revoke a token
     Revoke {
@@ -205,6 +230,16 @@ impl TokenCommand {
                 }
                 create_token(&client, request, output).await
             }
+            Self::Sign { namespace, read_namespaces, read_only, expires_in, connection } => {
+                let rights = TokenRights { namespace, read_namespaces, read_only };
+                let token = connection.create_client()?.sign_token(rights, expires_in).await?;
+                write_stdout(format!("{}\n", token.expose()).as_bytes())
+            }
+            Self::RevokeSigned { namespace, connection } => {
+                let names = connection.create_client()?.revoke_signed_tokens(&namespace).await?;
+                warn_of_unreached_nodes("the tokens", &names);
+                Ok(())
+            }
             Self::List(ReportArguments { json, connection }) => {
                 print_tokens(&connection.create_client()?.list_tokens().await?, json)
             }
@@ -212,14 +247,18 @@ impl TokenCommand {
                 let usage = UsageError("the ID must be a number from `token list`".into());
                 let id = id.parse().map_err(|_| usage)?;
                 let names = connection.create_client()?.revoke_token_with_report(id).await?;
-                if !names.is_empty() {
-                    print_diagnostic(format_args!(
-                        "warning: these nodes accept token {id} until they reach the cluster: {names:?}"
-                    ));
-                }
+                warn_of_unreached_nodes(&format!("token {id}"), &names);
                 Ok(())
             }
         }
+    }
+}
+
+fn warn_of_unreached_nodes(subject: &str, names: &[String]) {
+    if !names.is_empty() {
+        print_diagnostic(format_args!(
+            "warning: these nodes accept {subject} until they reach the cluster: {names:?}"
+        ));
     }
 }
 

@@ -90,6 +90,8 @@ enum Command {
     Append(data::AppendArguments),
     /// Print the newest records of a trace
     Tail(data::TailArguments),
+    /// Wait until a group changes, and print its version
+    Wait(data::WaitArguments),
     /// Remove the oldest records of a trace, and keep the offsets of the others
     Trim(data::TrimArguments),
     /// Restart or remove the TTL of an object or a trace, and keep its data
@@ -177,6 +179,7 @@ impl Command {
             Self::Search(arguments) => arguments.run().await,
             Self::Append(arguments) => arguments.run().await,
             Self::Tail(arguments) => arguments.run().await,
+            Self::Wait(arguments) => arguments.run().await,
             Self::Trim(arguments) => arguments.run().await,
             Self::Expire(arguments) => arguments.run().await,
             Self::Ls(arguments) => arguments.run().await,
@@ -225,6 +228,10 @@ fn main() -> ExitCode {
     match run_command(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::Unchanged>() => {
+            output::print_diagnostic(error);
+            ExitCode::from(3)
+        }
         Err(error) => {
             output::print_diagnostic(format_args!("error: {}", output::format_error(&error)));
             if error.is::<output::UsageError>() {

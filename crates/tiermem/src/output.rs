@@ -16,6 +16,11 @@ use tiermem_client::{Kind, Tier};
 #[error("standard output is closed")]
 pub struct StdoutClosed;
 
+/// A group still has the version that the command was given. The command ends with exit code 3.
+#[derive(Debug, thiserror::Error)]
+#[error("the group still has version {0}")]
+pub struct Unchanged(pub u64);
+
 /// Arguments that parse, but do not fit their command. The command ends with exit code 2.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]

@@ -199,6 +199,7 @@ pub struct Read {
     pub ranges: Vec<RangeRead>,
     pub traces: Vec<TraceRead>,
     pub touch: bool,
+    pub if_changed_since: Option<f64>,
 }
 
 impl From<Read> for api::ReadRequest {
@@ -208,6 +209,7 @@ impl From<Read> for api::ReadRequest {
             ranges: read.ranges.into_iter().map(Into::into).collect(),
             traces: read.traces.into_iter().map(Into::into).collect(),
             no_touch: !read.touch,
+            if_changed_since: read.if_changed_since.map(import_integer),
             ..Self::default()
         }
     }

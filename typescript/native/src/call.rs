@@ -32,10 +32,14 @@ impl From<Error> for Failure {
 
 pub type Call<'env, T> = PromiseRaw<'env, Either<T, Failure>>;
 
+pub fn export_result<T>(result: Result<T>) -> Either<T, Failure> {
+    result.map_or_else(|error| Either::B(error.into()), Either::A)
+}
+
 pub fn start_call<T: ToNapiValue + Send + 'static>(
     env: &Env,
     future: impl Future<Output = Result<T>> + Send + 'static,
 ) -> napi::Result<Call<'_, T>> {
     let future = Box::pin(future);
-    env.spawn_future(async { Ok(future.await.map_or_else(|e| Either::B(e.into()), Either::A)) })
+    env.spawn_future(async { Ok(export_result(future.await)) })
 }

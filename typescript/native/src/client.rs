@@ -5,23 +5,25 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use napi::bindgen_prelude::ToNapiValue;
+use napi::bindgen_prelude::{Either, ToNapiValue, within_runtime_if_available};
 use napi::{Env, Result};
 use napi_derive::napi;
 use tiermem_client::locks::Mutex;
 use tiermem_client::{
-    ClientCredentials, ClientOptions, Error, Token, api, format_request_id, parse_request_id,
+    ClientCredentials, ClientOptions, Error, Token, TokenRights, api, format_request_id,
+    parse_request_id,
 };
 
 use crate::arguments::{
     Commit, NameRange, ObjectRead, OverrideAddress, Read, Search, SearchFields, Target,
     import_integer,
 };
-use crate::call::{Call, start_call};
+use crate::call::{Call, Failure, export_result, start_call};
 use crate::results::{
     CommitResult, Explanation, GroupStat, NamePage, Overrides, SearchResult, Snapshot, StoredObject,
 };
 use crate::transfer::Download;
+use crate::watch::{Appender, Cancellation, Follower};
 
 /// A namespace and a group.
 type Address = (String, String);
@@ -175,6 +177,50 @@ impl Client {
     }
 
     #[napi]
+    pub fn follow(
+        &self,
+        address: Address,
+        name: String,
+        cursor: Option<String>,
+    ) -> Either<Follower, Failure> {
+        let group = self.get_client().map(|client| client.group(address.0, address.1));
+        export_result(
+            group.and_then(|group| group.follow(&name, cursor.as_deref())).map(Into::into),
+        )
+    }
+
+    #[napi]
+    pub fn open_appender(
+        &self,
+        address: Address,
+        name: String,
+        max_delay_us: f64,
+    ) -> Either<Appender, Failure> {
+        let max_delay = Duration::from_micros(import_integer(max_delay_us));
+        let open =
+            || self.get_client()?.group(address.0, address.1).open_appender(&name, max_delay);
+        export_result(within_runtime_if_available(open).map(Into::into))
+    }
+
+    #[napi]
+    pub fn wait_for_change<'env>(
+        &self,
+        env: &'env Env,
+        address: Address,
+        after_version: f64,
+        max_wait_us: f64,
+        cancellation: &Cancellation,
+    ) -> Result<Call<'env, Option<f64>>> {
+        let (cancellation, max_wait) =
+            (cancellation.clone(), Duration::from_micros(import_integer(max_wait_us)));
+        self.run_call(env, async move |client| {
+            let group = client.group(address.0, address.1);
+            let wait = group.wait_for_change(import_integer(after_version), max_wait);
+            Ok(cancellation.run_call(wait).await?.map(|version| version as f64))
+        })
+    }
+
+    #[napi]
     pub fn stat<'env>(&self, env: &'env Env, address: Address) -> Result<Call<'env, GroupStat>> {
         let request = api::StatRequest { namespace: address.0, group: address.1 };
         self.run_call(env, async |client| client.stat(request).await.map(Into::into))
@@ -298,6 +344,31 @@ impl Client {
             let response = client.erase_within(timeout, |_| {}).await?;
             Ok((tiermem_client::format_boundary_warning(&response), response.lost_nodes))
         })
+    }
+
+    #[napi]
+    pub fn sign_token<'env>(
+        &self,
+        env: &'env Env,
+        namespace: Option<String>,
+        read_namespaces: Vec<String>,
+        read_only: bool,
+        lifetime_us: f64,
+    ) -> Result<Call<'env, String>> {
+        let rights = TokenRights { namespace, read_namespaces, read_only };
+        let lifetime = Duration::from_micros(import_integer(lifetime_us));
+        self.run_call(env, async move |client| {
+            Ok(client.sign_token(rights, lifetime).await?.expose().into())
+        })
+    }
+
+    #[napi]
+    pub fn revoke_signed_tokens<'env>(
+        &self,
+        env: &'env Env,
+        namespace: String,
+    ) -> Result<Call<'env, Vec<String>>> {
+        self.run_call(env, async move |client| client.revoke_signed_tokens(&namespace).await)
     }
 
     #[napi]

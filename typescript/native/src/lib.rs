@@ -9,3 +9,4 @@ mod client;
 mod results;
 mod transfer;
 pub mod validation;
+mod watch;

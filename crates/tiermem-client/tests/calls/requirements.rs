@@ -97,3 +97,22 @@ async fn node_at_version_7_receives_no_ttl() {
     }
     assert!(cluster.state.lock().attempted_ids.is_empty());
 }
+
+#[tokio::test]
+async fn node_at_version_7_receives_no_watch_and_signs_no_token() {
+    let cluster = MockCluster::start([]).await;
+    cluster.state.lock().cluster_version = 7;
+    let (client, duration) = (cluster.connect(), std::time::Duration::from_secs(3600));
+    let group = client.group("n", "g");
+    for result in [
+        group.read().object("a").if_changed_since(1).await.map(drop),
+        group.follow("a", None).unwrap().receive_record().await.map(drop),
+        group.wait_for_change(1, duration).await.map(drop),
+        client.sign_token(Default::default(), duration).await.map(drop),
+        client.revoke_signed_tokens("n").await.map(drop),
+    ] {
+        let error = result.unwrap_err();
+        assert!(error.message.contains("need cluster version 8"), "{error}");
+    }
+    assert!(cluster.state.lock().calls.is_empty());
+}

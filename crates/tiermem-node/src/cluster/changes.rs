@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
-use tiermem_control::{AccessCommand, ClusterMap, Command, NodeState};
+use tiermem_control::{AccessCommand, ClusterMap, Command, NodeState, Revocation};
 use tiermem_proto::{Error, ErrorKind, Result, api};
 use tiermem_replica::{broadcast_map, submit, submit_with_permit};
 
@@ -106,8 +106,29 @@ impl NodeService {
     /// Revokes the token `id`, and returns the names of the nodes that have not confirmed it. It fails
     /// if those nodes may serve a shard on their own.
     pub async fn revoke_token(&self, id: u64) -> Result<Vec<String>> {
+        let command = Command::Access(AccessCommand::RevokeToken(id));
+        self.submit_revocation(command, &format!("token {id}"), ()).await
+    }
+
+    /// As [`Self::revoke_token`], for signed tokens. It drops `permit` once the control group has the change.
+    pub async fn revoke_signed_tokens(
+        &self,
+        revocation: Revocation,
+        permit: impl Send,
+    ) -> Result<Vec<String>> {
+        let command = Command::RevokeSignedTokens(revocation);
+        self.submit_revocation(command, "each signed token of the namespace", permit).await
+    }
+
+    async fn submit_revocation(
+        &self,
+        command: Command,
+        subject: &str,
+        permit: impl Send,
+    ) -> Result<Vec<String>> {
         let replicas = &self.get_node()?.replicas;
-        let map = submit(replicas, Command::Access(AccessCommand::RevokeToken(id))).await?;
+        let map = submit(replicas, command).await?;
+        drop(permit);
         let reached = broadcast_map(replicas, &map).await?;
         let unreached = map.nodes.iter().filter(|(id, node)| {
             !reached.contains(id) && !matches!(node.state, NodeState::Lost { .. })
@@ -121,7 +142,7 @@ impl NodeService {
             let replies = join_all(shards.into_iter().map(probe));
             if replies.await.iter().any(Result::is_err) {
                 let message = format!(
-                    "token {id} is revoked, but the unreachable nodes {} may lead a shard and accept \
+                    "{subject} is revoked, but the unreachable nodes {} may lead a shard and accept \
                      it there; reconnect or stop them",
                     tiermem_proto::join_abbreviated(&names, ", ")
                 );

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use tiermem_proto::digest::ContentDigest;
-use tiermem_proto::{Error, Result, api};
+use tiermem_proto::{Error, Result, TokenId, api};
 use tiermem_replica::Shard;
 use tiermem_shard::{Outcome, RequestKey, WriteGuard};
 
@@ -15,7 +15,7 @@ pub struct Caller<'a> {
     /// The name of the tenant.
     pub tenant: &'a str,
     /// The ID of its token; `None` if that cannot be revoked.
-    pub token_id: Option<u64>,
+    pub token_id: Option<TokenId>,
     /// At most the version of the cluster map in which the caller was authorized.
     pub map_version: u64,
 }
@@ -34,10 +34,10 @@ impl Node {
         shard: &Shard,
         entry: Vec<u8>,
         attachment: Bytes,
-        token_id: Option<u64>,
+        token_id: Option<TokenId>,
     ) -> Result<Outcome> {
         let proposal = self.member.cluster.run_with_map(|map| {
-            map.access.check_token(token_id).map(|()| shard.propose_encoded(entry, attachment))
+            map.check_token(token_id).map(|()| shard.propose_encoded(entry, attachment))
         });
         proposal?.await
     }
@@ -46,7 +46,7 @@ impl Node {
 /// What a write carries of its [`Caller`].
 #[derive(Clone, Copy)]
 pub(super) struct TenantScope {
-    pub token_id: Option<u64>,
+    pub token_id: Option<TokenId>,
     map_version: u64,
     incarnation: u64,
 }

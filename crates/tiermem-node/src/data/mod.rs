@@ -11,6 +11,7 @@ mod read;
 mod relay;
 mod subtask;
 mod upload;
+mod watch;
 mod write;
 
 pub use caller::Caller;
@@ -28,4 +29,5 @@ pub use read::search::{PageWriter, SendToShard};
 pub(crate) use read::search::{register_calls as register_search_calls, search};
 pub use read::unconfirmed::report_term;
 pub use upload::CommitUpload;
+pub(crate) use watch::{read_changes, wait_for_changes};
 pub(crate) use write::delete_namespace;

@@ -8,7 +8,7 @@ use tiermem_proto::boundary::{decode_group_name, resolve_in_namespace};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::FIRST_GROUP_NAME;
-use tiermem_proto::{Error, ErrorKind, GroupKey, Result};
+use tiermem_proto::{Error, ErrorKind, GroupKey, Result, TokenId};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
 use tiermem_shard::{
     Command, Commit, Outcome, OverrideAddress, Receipt, WriteOutcome, check_entry_version,
@@ -28,6 +28,18 @@ struct WriteWithToken {
 
 impl PeerCall for WriteWithToken {
     const NAME: &str = "WriteWithToken";
+    type Reply = WriteOutcome;
+}
+
+/// [`WriteWithToken`] for a signed token, which exists only from cluster version 8.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct WriteWithSignedToken {
+    token_id: TokenId,
+    entry: Bytes,
+}
+
+impl PeerCall for WriteWithSignedToken {
+    const NAME: &str = "WriteWithSignedToken";
     type Reply = WriteOutcome;
 }
 
@@ -55,7 +67,10 @@ impl PeerCall for DeleteTenant {
 pub(super) fn register_calls(node: &Arc<Node>) {
     let replicas = &node.replicas;
     replicas.register_owner_call(node, |node, shard, call: WriteWithToken| async move {
-        node.serve_write(&shard, &decode_entry(&call.entry)?, call.token_id).await
+        node.serve_write(&shard, &decode_entry(&call.entry)?, call.token_id.map(Into::into)).await
+    });
+    replicas.register_owner_call(node, |node, shard, call: WriteWithSignedToken| async move {
+        node.serve_write(&shard, &decode_entry(&call.entry)?, Some(call.token_id)).await
     });
     replicas.register_owner_call(node, |node, shard, SelectSplitKey| async move {
         super::select_default_key(&node, &shard).await
@@ -95,7 +110,7 @@ impl Node {
         &self,
         shard: &Shard,
         command: &Command,
-        token_id: Option<u64>,
+        token_id: Option<TokenId>,
     ) -> Result<WriteOutcome> {
         let address = match command {
             Command::SetOverridesAt { change, .. } => change.address.clone(),
@@ -121,7 +136,7 @@ impl Node {
         &self,
         shard: &Shard,
         command: &Command,
-        token_id: Option<u64>,
+        token_id: Option<TokenId>,
     ) -> Result<WriteOutcome> {
         let version = self.member.check_index(shard.get_cluster_version())?;
         check_entry_version(command, version)?;
@@ -161,17 +176,23 @@ impl Node {
         &self,
         key: &Bytes,
         command: &Command,
-        token_id: Option<u64>,
+        token_id: Option<TokenId>,
     ) -> Result<(WriteOutcome, Bytes)> {
         let is_scan = matches!(command, Command::SetOverridesAt { .. });
         let timeout = if is_scan { SCAN_TIMEOUT } else { CALL_TIMEOUT };
         let map = self.member.get_map();
         let version = map.extension.cluster_version.max(ClusterVersion::MIN_SERVED);
         check_entry_version(command, version)?;
-        let reply = match map.access.check_token(token_id) {
-            Err(denial) => Err(denial),
-            Ok(()) => {
-                let entry = encode_entry(command).into();
+        let entry = encode_entry(command).into();
+        let reply = match (map.check_token(token_id), token_id) {
+            (Err(denial), _) => Err(denial),
+            (Ok(()), Some(token_id @ TokenId { grant: Some(_), .. })) => {
+                self.replicas
+                    .call_owner(key, WriteWithSignedToken { token_id, entry }, timeout)
+                    .await
+            }
+            (Ok(()), _) => {
+                let token_id = token_id.map(|id| id.stored_id);
                 self.replicas.call_owner(key, WriteWithToken { token_id, entry }, timeout).await
             }
         };
@@ -188,7 +209,7 @@ impl Node {
         shard_version: ClusterVersion,
         command: &Command,
         attachment: Bytes,
-        token_id: Option<u64>,
+        token_id: Option<TokenId>,
     ) -> Result<Outcome> {
         check_entry_version(command, shard_version)?;
         let entry = encode_entry(command);
@@ -216,7 +237,7 @@ impl Node {
         first_shard: &Shard,
         prefix: &[u8],
         command: &Command,
-        token_id: Option<u64>,
+        token_id: Option<TokenId>,
     ) -> Result<()> {
         reach_failpoint(self.member.id, "NamespaceWrite.after_first_shard").await;
         let mut next_key = find_second_key(first_shard, prefix);
@@ -238,7 +259,7 @@ impl Node {
         &self,
         first_shard: &Shard,
         cancellation: &Commit,
-        token_id: Option<u64>,
+        token_id: Option<TokenId>,
     ) -> Result<()> {
         let [tenant, namespace, _] = cancellation.group.decode_names();
         let prefix = GroupKey::encode_prefix(&tenant, &namespace, "");

@@ -34,7 +34,8 @@ macro_rules! implement_addressed {
 }
 
 implement_addressed!(
-    CommitRequest, ExplainRequest, ExportGroupRequest, MoveRequest, ReadRequest, StatRequest
+    CommitRequest, ExplainRequest, ExportGroupRequest, MoveRequest, ReadRequest, StatRequest,
+    WatchRequest
     => |request| &request.group
 );
 implement_addressed!(
@@ -57,8 +58,7 @@ impl DataService {
         namespace: Option<&str>,
         metering: Metering,
     ) -> Result<Caller<'_>> {
-        let limits = &self.principal.limits;
-        let scope_check = namespace.map_or(Ok(()), |namespace| limits.check_namespace(namespace));
+        let scope_check = namespace.map_or(Ok(()), |name| self.principal.check_read(name));
         scope_check.inspect_err(|error| self.log_denial(call, error))?;
         self.principal.confirm_absent_tenant(&self.service).await?;
         self.confirm_lifetime(call).await?;
@@ -66,6 +66,11 @@ impl DataService {
         let map_version = self.service.get_node().map_or(0, |node| node.member.get_map().version);
         self.check_access(call, metering)?;
         Ok(self.principal.get_caller(map_version))
+    }
+
+    /// Fails unless the token may change `namespace`. A `call` with an effect needs it beside [`Self::authorize`].
+    pub(super) fn check_write(&self, call: &str, namespace: Option<&str>) -> Result<()> {
+        self.principal.check_write(namespace).inspect_err(|error| self.log_denial(call, error))
     }
 
     /// Fails if the token has expired by recent samples of the clocks of a quorum.
@@ -95,7 +100,7 @@ impl DataService {
         self.check_access("stream_part", Metering::Exempt)
     }
 
-    fn log_denial(&self, call: &str, error: &Error) {
+    pub(super) fn log_denial(&self, call: &str, error: &Error) {
         let principal = &self.principal;
         self.gateway.audit_log.log_denial(call, principal.client_address, Some(principal), error);
     }

@@ -36,6 +36,7 @@ impl DataService {
         let mut timer = self.gateway.request_metrics.start_timer(Operation::CommitStream);
         timer.may_forward = options.may_forward;
         let metering = Metering::for_commit(&header);
+        timer.check(self.check_write(call, Some(&header.namespace)))?;
         timer.check(self.authorize(call, Some(&header.namespace), metering).await)?;
         let (namespace, group) = (header.namespace.clone(), header.group.clone());
         let trace = self.begin_trace(Operation::CommitStream, &namespace, &group);

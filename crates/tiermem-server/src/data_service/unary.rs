@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiermem_client::Client;
 use tiermem_node::{Caller, NodeService, read_small, report_term};
-use tiermem_proto::{Error, Result, api};
+use tiermem_proto::{Error, Result, api, limits};
 use tokio::time::Instant;
 
 use super::{CallOptions, DataService, attach_request_id};
@@ -180,22 +180,31 @@ impl DataService {
         Ok(page)
     }
 
-    /// A token that is limited to a namespace gets at most that name, and never a cursor.
+    /// A token that is limited to some namespaces gets only their names, also as its cursor.
     pub async fn list_namespaces(
         &self,
         options: CallOptions,
         request: api::ListNamespacesRequest,
     ) -> Result<api::NamePage> {
-        let Some(namespace) = self.principal.limits.namespace.as_deref() else {
+        let Some(readable_names) = self.principal.list_readable_namespaces() else {
             return self.list_tenant_namespaces(options, request).await;
         };
-        let is_selected = namespace.starts_with(&request.prefix) && *request.cursor < *namespace;
-        // A name is the first of all names that have it as their prefix.
-        let (prefix, cursor) = (namespace.to_owned(), String::new());
-        let request = api::ListNamespacesRequest { prefix, cursor, limit: 1, ..request };
-        let mut page = self.list_tenant_namespaces(options, request).await?;
-        page.names.retain(|name| is_selected && name == namespace);
-        page.next_cursor.clear();
+        let page_length = limits::resolve_page_length(request.limit)?;
+        let mut page = api::NamePage::default();
+        for name in readable_names {
+            // A name is the first of all names that have it as their prefix.
+            let (prefix, cursor) = (name.to_owned(), String::new());
+            let lookup = api::ListNamespacesRequest { prefix, cursor, limit: 1, ..request };
+            let found = self.list_tenant_namespaces(options, lookup).await?;
+            let is_selected = name.starts_with(&request.prefix) && *request.cursor < *name;
+            page.names.extend(found.names.into_iter().filter(|found| is_selected && found == name));
+            // A range only shrinks, so the shard after the latest one has all that the lookups have missed.
+            page.next_shard_id = found.next_shard_id;
+        }
+        if page.names.len() > page_length {
+            page.names.truncate(page_length);
+            page.next_cursor.clone_from(&page.names[page_length - 1]);
+        }
         Ok(page)
     }
 

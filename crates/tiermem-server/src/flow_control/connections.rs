@@ -44,6 +44,12 @@ pub(crate) fn admit_stream(
     Ok(StreamPermit { _free: free, _charged: charged.transpose()? })
 }
 
+/// Admits a stream that waits for changes. It takes no stream that a call could use.
+pub(crate) fn admit_watch(service: &NodeService, flow: FlowId) -> Result<StreamPermit> {
+    let permit = service.get_admission()?.admit_now(Resource::Watches, flow, 1)?;
+    Ok(StreamPermit { _free: None, _charged: Some(permit) })
+}
+
 /// The connection that has delivered the request with `extensions`.
 pub(crate) fn get_connection(extensions: &Extensions) -> Result<&ConnectionHandle> {
     extensions.get().ok_or_else(|| Error::internal("the request has no connection"))

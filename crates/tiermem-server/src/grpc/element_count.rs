@@ -23,6 +23,7 @@ enum MessageType {
     /// `Append` and `CommitPart.AppendRecords`.
     Append,
     ReadRequest,
+    SignTokenRequest,
 }
 
 #[derive(Default)]
@@ -40,7 +41,8 @@ pub(super) fn check_element_count(method: DataMethod, message: &[u8]) -> Result<
         DataMethod::CommitStream => MessageType::CommitPart,
         DataMethod::Read => MessageType::ReadRequest,
         DataMethod::Pipeline => MessageType::PipelineRequest,
-        DataMethod::GetRouting | DataMethod::Other => return Ok(0),
+        DataMethod::SignToken => MessageType::SignTokenRequest,
+        DataMethod::Watch | DataMethod::GetRouting | DataMethod::Other => return Ok(0),
     };
     let mut totals = Totals::default();
     count_elements(message_type, message, &mut totals)?;
@@ -61,7 +63,7 @@ fn count_elements(
             (CommitPart, 3) | (CommitRequest, 10) => (true, Some(Append)),
             (CommitRequest, 9) => (true, Some(Put)),
             (CommitRequest, 5 | 7 | 8 | 13 | 14 | 15 | 131)
-            | (Append, 2)
+            | (Append | SignTokenRequest, 2)
             | (ReadRequest, 3..=5) => (true, None),
             (Put, 4) => {
                 metadata_key_count += 1;

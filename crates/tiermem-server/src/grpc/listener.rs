@@ -19,6 +19,8 @@ use tiermem_proto::api::access_server::AccessServer;
 use tiermem_proto::api::admin_server::AdminServer;
 use tiermem_proto::api::memory_server::MemoryServer;
 use tiermem_proto::api::pipeline_server::PipelineServer;
+use tiermem_proto::api::signed_tokens_server::SignedTokensServer;
+use tiermem_proto::api::watcher_server::WatcherServer;
 use tiermem_proto::limits::MAX_MESSAGE_BYTES;
 use tiermem_security::{Acceptor, ConnectionHandle, LimitedListener, get_descriptor_limit};
 use tiermem_storage::Workers;
@@ -134,6 +136,8 @@ fn create_routes(gateway: &Arc<Gateway>) -> Routes {
     let pipeline = PipelineServer::new(PipelineService(gateway.clone()));
     Routes::new(memory.max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(pipeline.max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(WatcherServer::new(MemoryService(gateway.clone())))
+        .add_service(SignedTokensServer::new(MemoryService(gateway.clone())))
         .add_service(AccessServer::from_arc(gateway.clone()))
         .add_service(AdminServer::from_arc(gateway.clone()))
         .prepare()

@@ -1,6 +1,6 @@
 //! The methods of the data services, as far as the transfer of their messages differs.
 
-use tiermem_proto::api::{memory_server, pipeline_server};
+use tiermem_proto::api::{memory_server, pipeline_server, signed_tokens_server, watcher_server};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum DataMethod {
@@ -10,6 +10,8 @@ pub(crate) enum DataMethod {
     Read,
     GetRouting,
     Pipeline,
+    Watch,
+    SignToken,
     Other,
 }
 
@@ -23,6 +25,9 @@ impl DataMethod {
             (memory_server::SERVICE_NAME, "GetRouting") => Self::GetRouting,
             (memory_server::SERVICE_NAME, _) => Self::Other,
             (pipeline_server::SERVICE_NAME, _) => Self::Pipeline,
+            (watcher_server::SERVICE_NAME, _) => Self::Watch,
+            (signed_tokens_server::SERVICE_NAME, "SignToken") => Self::SignToken,
+            (signed_tokens_server::SERVICE_NAME, _) => Self::Other,
             _ => return None,
         })
     }

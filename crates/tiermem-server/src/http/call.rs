@@ -11,10 +11,11 @@ use hyper::body::Body as _;
 use hyper::header::{CONTENT_LENGTH, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tiermem_client::parse_request_id;
 use tiermem_proto::{Error, ErrorKind, REQUEST_ID_METADATA_KEY, Result, TIMEOUT_METADATA_KEY, api};
-use tiermem_security::check_browser_request;
+use tiermem_security::{CallGuard, check_browser_request};
 use tokio::time::Instant;
 
 use super::digest::{Algorithm, add_response_digest};
@@ -44,6 +45,14 @@ pub(super) struct Call {
     pub request_id: Option<api::RequestId>,
     /// Present if the response needs a digest.
     pub digest_algorithm: Option<Algorithm>,
+    connection_guard: Arc<Mutex<Option<CallGuard>>>,
+}
+
+impl Call {
+    /// Lets the connection count as idle while the call waits, so that waits keep no other call out.
+    pub fn release_connection(&self) {
+        self.connection_guard.lock().take();
+    }
 }
 
 /// The value of the header `name`, which must not be repeated.
@@ -110,12 +119,13 @@ pub(super) async fn authenticate_request(
             let error = gateway.audit_log.log_failure("http", client_address, failure);
             if is_token_valid { error.into() } else { convert_token_error(error) }
         })?;
-    let guard = begin_data_call(&connection)?;
+    let guard = Arc::new(Mutex::new(Some(begin_data_call(&connection)?)));
     let account = StreamAccount::open(&service, principal.get_tenant(), connection);
     let request_id = get_header(headers, REQUEST_ID_METADATA_KEY)?;
     let digest_algorithm = request.extensions().get().copied();
     let call = Call {
         digest_algorithm,
+        connection_guard: guard.clone(),
         service: DataService::new(gateway, principal)?,
         options: CallOptions { deadline: parse_deadline(headers)?, may_forward: true },
         account: account.clone(),

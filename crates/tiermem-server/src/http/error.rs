@@ -54,6 +54,17 @@ pub(super) struct ErrorBody {
     request_id: Option<String>,
 }
 
+impl From<&Error> for ErrorBody {
+    fn from(error: &Error) -> Self {
+        Self {
+            kind: error.kind().format_label(),
+            message: error.format_bounded_message(),
+            recorded: error.detail.recorded,
+            request_id: error.detail.request_id.map(format_request_id),
+        }
+    }
+}
+
 impl HttpError {
     pub fn new(status: StatusCode, error: Error) -> Self {
         Self { status, error }
@@ -97,13 +108,7 @@ impl From<PathRejection> for HttpError {
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let Self { status, error } = self;
-        let body = ErrorBody {
-            kind: error.kind().format_label(),
-            message: error.format_bounded_message(),
-            recorded: error.detail.recorded,
-            request_id: error.detail.request_id.map(format_request_id),
-        };
-        let mut response = (status, Json(body)).into_response();
+        let mut response = (status, Json(ErrorBody::from(&error))).into_response();
         response.headers_mut().extend(match status {
             StatusCode::UNAUTHORIZED => {
                 Some((WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")))

@@ -10,6 +10,7 @@ use super::error::{ERROR_STATUSES, ErrorBody};
 use super::json::JSON_TYPE;
 use super::objects::BYTES_TYPE;
 use super::types::Name;
+use super::watch::EVENT_STREAM_TYPE;
 
 /// The name, the pattern and the description of a request header.
 type Header = [&'static str; 3];
@@ -33,6 +34,8 @@ pub(super) const REQUEST_ID_HEADER: [Header; 1] = [[
     "^[0-9a-fA-F]{48}$",
     "An ID from `/v1/request-id`. A retry with the same ID and content returns the first result.",
 ]];
+pub(super) const LAST_EVENT_HEADER: [Header; 1] =
+    [["Last-Event-ID", ASCII_PATTERN, "The `id` of an event. The stream continues after it."]];
 pub(super) const WRITE_CONDITION_HEADERS: [Header; 2] = [
     ["If-Match", "^\"[ !#-~]*\"$", "The ETag that the object must have."],
     ["If-None-Match", "^\\*$", "Requires that the object is absent."],
@@ -49,6 +52,7 @@ type CreateSchema = fn(&mut SchemaGenerator) -> Schema;
 pub(super) enum Content {
     Json(CreateSchema),
     Bytes,
+    Events,
 }
 
 /// The description of one route.
@@ -107,6 +111,10 @@ impl Operation {
         Self { body: Some(Content::Bytes), ..self }
     }
 
+    pub fn with_event_response(self) -> Self {
+        Self { response: Content::Events, ..self }
+    }
+
     pub fn with_response<T: JsonSchema>(self) -> Self {
         Self { response: Content::Json(SchemaGenerator::subschema_for::<T>), ..self }
     }
@@ -117,6 +125,7 @@ impl Content {
         match self {
             Self::Json(create_schema) => json!({JSON_TYPE: {"schema": create_schema(generator)}}),
             Self::Bytes => json!({BYTES_TYPE: {"schema": {"type": "string", "format": "binary"}}}),
+            Self::Events => json!({EVENT_STREAM_TYPE: {"schema": {"type": "string"}}}),
         }
     }
 }

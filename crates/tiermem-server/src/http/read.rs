@@ -22,6 +22,8 @@ pub(super) struct ReadRequest {
     traces: Vec<Fields<TraceRead>>,
     /// `false` leaves the idle time and the placement of the group unchanged.
     touch: Option<bool>,
+    /// If the group still has this version, the response has that `version`, and no objects, ranges or traces.
+    if_changed_since: Option<u64>,
 }
 
 /// Selects one object, or a byte range of it that is clamped to its size.
@@ -130,7 +132,8 @@ pub(super) async fn read_group(
     Parameters(GroupPath { namespace, group }, _): Parameters<GroupPath>,
     request: Request,
 ) -> HttpResult<EncodedJson<ReadResponse>> {
-    let ReadRequest { objects, ranges, traces, touch } = call.decode_body(request).await?;
+    let ReadRequest { objects, ranges, traces, touch, if_changed_since } =
+        call.decode_body(request).await?;
     let request = api::ReadRequest {
         namespace,
         group,
@@ -138,7 +141,7 @@ pub(super) async fn read_group(
         ranges: convert_items(ranges),
         traces: convert_items(traces),
         no_touch: touch == Some(false),
-        if_changed_since: None,
+        if_changed_since,
     };
     call.encode_response(call.service.read(call.options, request).await?).await
 }

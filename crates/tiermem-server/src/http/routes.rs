@@ -17,12 +17,13 @@ use super::call::{Call, authenticate_request, exclude_browsers};
 use super::error::{HttpError, HttpResult};
 use super::json::JSON_TYPE;
 use super::openapi::{
-    DocumentBuilder, Operation, READ_CONDITION_HEADERS, REQUEST_ID_HEADER, WRITE_CONDITION_HEADERS,
+    DocumentBuilder, LAST_EVENT_HEADER, Operation, READ_CONDITION_HEADERS, REQUEST_ID_HEADER,
+    WRITE_CONDITION_HEADERS,
 };
 use super::preconditions::check_no_precondition;
 use super::request_body::RequestBody;
 use super::types::Empty;
-use super::{commit, groups, objects, placement, read, search};
+use super::{commit, groups, objects, placement, read, search, tokens, watch};
 use crate::gateway::Gateway;
 
 pub(super) const DOCUMENT: &str = "/v1/openapi.json";
@@ -39,6 +40,8 @@ pub(super) fn create_router(gateway: Arc<Gateway>) -> Router {
     let mut routes = Routes { router: Router::new(), document: DocumentBuilder::new() };
     routes.add_namespace_routes();
     routes.add_group_routes();
+    routes.add_watch_routes();
+    routes.add_token_routes();
     routes.add_scope_routes(NAMESPACE, "namespace");
     routes.add_scope_routes(GROUP, "group");
     // A layer covers only the routes before it.
@@ -159,6 +162,48 @@ impl Routes {
             Operation::new(Method::POST, format!("{GROUP}/move"), "move_group", summary)
                 .with_body::<placement::MoveRequest>()
                 .with_response::<Empty>(),
+        );
+    }
+
+    fn add_watch_routes(&mut self) {
+        let summary = "Streams each record of a trace as a server-sent event, and waits for more";
+        self.add_route(
+            watch::follow_trace,
+            Operation::new(
+                Method::GET,
+                format!("{GROUP}/follow/{{*name}}"),
+                "follow_trace",
+                summary,
+            )
+            .with_query::<watch::FollowQuery>()
+            .with_headers(&LAST_EVENT_HEADER)
+            .with_event_response(),
+        );
+        let summary = "Returns the version of the group once it has changed, or after a timeout";
+        self.add_route(
+            watch::wait_for_change,
+            Operation::new(Method::GET, format!("{GROUP}/wait"), "wait_for_change", summary)
+                .with_query::<watch::WaitQuery>()
+                .with_response::<watch::GroupVersion>(),
+        );
+    }
+
+    fn add_token_routes(&mut self) {
+        let summary = "Signs a token with at most the rights of the caller";
+        self.add_route(
+            tokens::sign_token,
+            Operation::new(Method::POST, "/v1/signed-tokens", "sign_token", summary)
+                .with_body::<tokens::SignTokenRequest>()
+                .with_response::<tokens::SignedToken>(),
+        );
+        let (path, summary) = (
+            format!("{NAMESPACE}/signed-tokens"),
+            "Revokes the tokens that were signed for the namespace",
+        );
+        self.add_route(
+            tokens::revoke_signed_tokens,
+            Operation::new(Method::DELETE, path, "revoke_signed_tokens", summary)
+                .with_response::<tokens::RevocationReport>(),
         );
     }
 

@@ -43,13 +43,14 @@ pub(crate) enum Operation {
     DeleteNamespace,
     ExportGroup,
     Search,
+    Watch,
 }
 
 const READ_TIERS: &[Tier] = &[Tier::Unspecified, Tier::Dram, Tier::Nvme, Tier::Archive];
 const NO_TIER: &[Tier] = &[Tier::Unspecified];
 
 /// The name and the tiers of each [`Operation`], in the order of its variants.
-pub(super) const OPERATIONS: [(&str, &[Tier]); 14] = [
+pub(super) const OPERATIONS: [(&str, &[Tier]); 15] = [
     ("read", READ_TIERS),
     ("large_read", READ_TIERS),
     ("commit", &[Tier::Nvme]),
@@ -64,6 +65,7 @@ pub(super) const OPERATIONS: [(&str, &[Tier]); 14] = [
     ("delete_namespace", NO_TIER),
     ("export_group", NO_TIER),
     ("search", NO_TIER),
+    ("watch", NO_TIER),
 ];
 
 impl Operation {
@@ -115,6 +117,10 @@ define_operations!(
 
 impl Measured for ExportStream {
     const OPERATION: Operation = Operation::ExportGroup;
+}
+
+impl Measured for (api::WatchResponse, Option<tiermem_client::WatchStream>) {
+    const OPERATION: Operation = Operation::Watch;
 }
 
 impl Measured for api::ReadResponse {

@@ -6,11 +6,12 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tiermem_client::Client;
 use tiermem_proto::{ErrorKind, Result, api};
 
-use crate::workload::Store;
+use crate::workload::{MAX_WATCH_WAIT, Store, WatchStore};
 
 const REPORTED_GAP_COUNT: usize = 5;
 
@@ -115,5 +116,17 @@ impl Store for Monitor {
 
     async fn move_group(&self, request: api::MoveRequest) -> Result<()> {
         self.record_result(self.client.move_group(request).await.map(drop), |all| &mut all.moves)
+    }
+}
+
+#[async_trait]
+impl WatchStore for Monitor {
+    async fn watch(&self, request: api::WatchRequest) -> Result<api::WatchResponse> {
+        let (first, mut others) = self.client.open_watch(request.clone()).await?;
+        if !first.records.is_empty() || request.cursor.is_empty() && first.created_version != 0 {
+            return Ok(first);
+        }
+        let next = tokio::time::timeout(MAX_WATCH_WAIT, others.try_next()).await;
+        Ok(next.unwrap_or(Ok(None))?.unwrap_or(first))
     }
 }

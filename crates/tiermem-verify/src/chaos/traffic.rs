@@ -27,6 +27,7 @@ pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 enum Role {
     Client,
     Reader,
+    Follower,
     Mover,
 }
 
@@ -75,6 +76,7 @@ impl Traffic {
             (&small, Role::Mover, 2),
             (&large, Role::Client, 2),
             (&large, Role::Mover, 1),
+            (&small, Role::Follower, 1),
         ];
         let (mut random, mut clients) = (SmallRng::seed_from_u64(seed), JoinSet::new());
         for (workload, role, count) in roles {
@@ -84,6 +86,7 @@ impl Traffic {
                     match role {
                         Role::Client => workload.run_client(&*store, seed).await,
                         Role::Reader => workload.run_reader(&*store, seed).await,
+                        Role::Follower => workload.run_follower(&*store, seed).await,
                         Role::Mover => workload.run_mover(&*store, seed).await,
                     }
                 });
@@ -123,6 +126,7 @@ impl Traffic {
             .await?;
         self.collect_events();
         check_history(&self.events)?;
+        self.small.check_watches(&self.events)?;
         for state in &mut states[SMALL_GROUP_COUNT..] {
             state.delete_group(&self.store).await?;
         }

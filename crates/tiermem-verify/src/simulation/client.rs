@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::gateway::Gateway;
 use super::{CallMix, Cluster};
-use crate::workload::Store;
+use crate::workload::{MAX_WATCH_WAIT, Store, WatchStore};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -201,5 +201,29 @@ impl Store for SimulatedClient {
             .await
             .0
             .map(drop)
+    }
+}
+
+#[async_trait]
+impl WatchStore for SimulatedClient {
+    async fn watch(&self, request: api::WatchRequest) -> Result<api::WatchResponse> {
+        let call = |service: Arc<NodeService>| async move {
+            let first = service.read_changes(DEFAULT_TENANT, &request).await?;
+            if !first.records.is_empty() || request.cursor.is_empty() && first.created_version != 0
+            {
+                return Ok(first);
+            }
+            let wait = || service.wait_for_changes(DEFAULT_TENANT, &request, first.version);
+            match tokio::time::timeout(MAX_WATCH_WAIT, wait()).await {
+                Ok(result) => result?,
+                Err(_) => assert_ne!(
+                    wait().now_or_never(),
+                    Some(Ok(())),
+                    "a change has not woken {request:?}"
+                ),
+            }
+            service.read_changes(DEFAULT_TENANT, &request).await
+        };
+        self.call(call).await.0
     }
 }

@@ -51,6 +51,8 @@ pub struct RunSummary {
     pub partly_cold_group_count: u64,
     /// Reads of a whole trace that began above offset 0.
     pub trimmed_read_count: u64,
+    /// The records that a follower has received.
+    pub followed_record_count: u64,
     /// Groups that were seen to expire, none before the end of its TTL.
     pub expiry_count: u64,
     /// The applied commits that gave an object a TTL that ends during the run.
@@ -248,6 +250,7 @@ async fn run_workload(
     workload.read_all_groups(&client).await?;
     let mut events = workload.recorder.take_events();
     check_history(&events)?;
+    let followed_record_count = workload.check_watches(&events)?;
     cluster.audit_permits().await?;
     cluster.audit_replicas()?;
     cluster.record_history_coverage(&events);
@@ -261,6 +264,7 @@ async fn run_workload(
     let summary = RunSummary {
         restore_count: disaster.is_some().into(),
         partly_cold_group_count,
+        followed_record_count,
         coverage,
         expiry_count: expiry_count.unwrap_or(0),
         short_ttl_count: count_short_ttls(&events),

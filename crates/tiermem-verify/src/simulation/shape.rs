@@ -43,6 +43,8 @@ pub struct RunShape {
     pub has_several_services: bool,
     /// Whether disks, mostly those of leaders, complete no operation for up to some seconds.
     pub has_disk_stalls: bool,
+    /// Whether a client follows traces.
+    pub has_follower: bool,
 }
 
 impl RunShape {
@@ -72,6 +74,7 @@ impl RunShape {
             has_write_mode_changes: seed % 29 >= 22,
             has_several_services: seed % 31 % 3 == 1,
             has_disk_stalls: (seed % 41).is_multiple_of(3),
+            has_follower: seed % 43 >= 29,
         }
     }
 }

@@ -43,7 +43,7 @@ pub(super) fn spawn_clients(
     sets_overrides: bool,
 ) -> Vec<JoinHandle<()>> {
     type Role = fn(Client, u64) -> BoxFuture<'static, ()>;
-    let roles: [(usize, Role); 8] = [
+    let roles: [(usize, Role); 9] = [
         (1, |c, seed| async move { c.workload.run_mover(&c.store, seed).await }.boxed()),
         (1, |c, seed| async move { c.workload.run_reader(&c.store, seed).await }.boxed()),
         (WRITER_COUNT, |c, seed| {
@@ -56,6 +56,9 @@ pub(super) fn spawn_clients(
         (shape.has_large_values.into(), |client, _| client.transfer_large_values().boxed()),
         (shape.has_range_reads.into(), |client, _| client.read_ranges().boxed()),
         ((shape.call_mix.cancellation_rate > 0.0).into(), |c, _| c.abandon_commits().boxed()),
+        (shape.has_follower.into(), |c, seed| {
+            async move { c.workload.run_follower(&c.store, seed).await }.boxed()
+        }),
     ];
     let spawn_client =
         |run: Role| tokio::spawn(run(Client::new(cluster, workload, shape), cluster.draw_seed()));

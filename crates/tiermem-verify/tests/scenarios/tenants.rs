@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use tiermem_control::{AccessCommand, Quota, TokenRecord};
+use tiermem_control::{AccessCommand, Quota, Revocation, TokenRecord, compute_tenant_key};
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::tags::TAG_PREFIX;
-use tiermem_proto::{ErrorKind, api};
+use tiermem_proto::{ErrorKind, Grant, TokenId, api};
 use tiermem_verify::simulation::ClusterOptions;
 
 use crate::fixture::{
@@ -70,7 +70,7 @@ fn writes_in_flight_do_not_reach_the_next_tenant() -> Result<()> {
 fn writes_in_flight_are_refused_after_the_revocation_of_their_token() -> Result<()> {
     run_script(async |scenario| {
         let service = scenario.get_service(scenario.find_leader()?)?;
-        let caller = Caller { token_id: Some(1), ..create_tenant(&service).await? };
+        let caller = Caller { token_id: Some(1.into()), ..create_tenant(&service).await? };
         let token = TokenRecord {
             limits: Default::default(),
             tenant: Some(TENANT.into()),
@@ -98,6 +98,36 @@ fn writes_in_flight_are_refused_after_the_revocation_of_their_token() -> Result<
         }
         let page = service.list_namespaces(TENANT, DATA_SHARD, &Default::default()).await?;
         ensure!(page.names == ["n"], "namespaces: {:?}", page.names);
+        Ok(())
+    })
+}
+
+#[test]
+fn upload_with_a_signed_token_follows_a_split_unless_the_token_is_revoked() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let (tenant, tenant_key) = (create_tenant(&service).await?, compute_tenant_key(TENANT));
+        let mut uploads = Vec::new();
+        for (namespace_key, group) in [(1, "revoked"), (2, "valid")] {
+            let namespace_keys = [namespace_key, 0];
+            let grant = Some(Grant { generation: tenant.map_version, tenant_key, namespace_keys });
+            let caller = Caller { token_id: Some(TokenId { stored_id: 0, grant }), ..tenant };
+            let request = api::CommitRequest { group: group.into(), ..build_commit("n") };
+            uploads.push(service.begin_commit(caller, &request).await?);
+        }
+        let (tenant, namespace, group) = (TENANT.into(), "n".into(), "a".into());
+        service
+            .split_shard(&api::SplitShardRequest { tenant, namespace, group, ..Default::default() })
+            .await?;
+        let revocation = Revocation { tenant_key, namespace_key: 1, earliest_us: 0, latest_us: 0 };
+        scenario
+            .get_service(scenario.list_followers()?[0])?
+            .revoke_signed_tokens(revocation, ())
+            .await?;
+        let results = join_all(uploads.into_iter().map(|upload| upload.finish())).await;
+        let kinds =
+            Vec::from_iter(results.iter().map(|result| result.as_ref().err().map(|e| e.kind())));
+        ensure!(kinds == [Some(ErrorKind::PermissionDenied), None], "results={results:?}");
         Ok(())
     })
 }

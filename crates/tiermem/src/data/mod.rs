@@ -9,6 +9,7 @@ mod prefetch;
 mod search;
 mod trace;
 mod ttl;
+mod wait;
 
 pub use explain::ExplainArguments;
 pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments, delete_address};
@@ -18,3 +19,4 @@ pub use prefetch::PrefetchArguments;
 pub use search::SearchArguments;
 pub use trace::{AppendArguments, TailArguments, TrimArguments};
 pub use ttl::ExpireArguments;
+pub use wait::WaitArguments;

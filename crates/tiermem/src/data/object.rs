@@ -170,6 +170,9 @@ pub struct GetArguments {
     /// Number of bytes to read [default: up to the end]
     #[arg(long, value_name = "BYTES")]
     length: Option<u64>,
+    /// Write nothing, and exit with code 3, if the group still has this version
+    #[arg(long, value_name = "VERSION")]
+    if_changed_since: Option<u64>,
     /// Leave the idle time and the tier of the group unchanged
     #[arg(long)]
     no_touch: bool,
@@ -180,8 +183,11 @@ pub struct GetArguments {
 impl GetArguments {
     /// Copies the object to the output, which is not opened unless the object exists.
     pub async fn run(self) -> Result<()> {
-        let Self { address, output, offset, length, no_touch, connection } = self;
+        let Self { address, output, offset, length, if_changed_since, no_touch, connection } = self;
         let (group, name) = address.resolve_object(&connection.create_client()?)?;
+        if let Some(version) = if_changed_since {
+            ensure!(group.stat().await?.version != version, crate::output::Unchanged(version));
+        }
         let selection = ObjectRead { name: name.to_owned(), offset, length, ..Default::default() };
         let download = group.download_with(selection, !no_touch).await?;
         let mut download = download.ok_or_else(|| address.report_absent())?;

@@ -8,10 +8,11 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use tiermem_client::api::trace_read::Start;
-use tiermem_client::api::{ObjectRead, ReadRequest, Trace, TraceRead};
+use tiermem_client::api::{ObjectRead, ReadRequest, Trace, TraceRead, WatchRequest, WatchResponse};
 use tiermem_client::limits::{MAX_OPERATION_COUNT, MAX_RECORD_BYTES};
-use tiermem_client::{Client, DataStream, Group, Kind};
+use tiermem_client::{Client, DataStream, ErrorKind, Follower, Group, Kind};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::time::timeout;
 use tokio_util::io::StreamReader;
 
 use crate::address::Address;
@@ -28,7 +29,8 @@ const MAX_PAGE_ATTEMPT_COUNT: u32 = 5;
 const PAGE_RECORD_COUNT: u64 = 10_000;
 /// Records are written to standard output once they reach this size, and at the end of a page.
 const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
+/// A follower without records looks for the reader of its output at this interval.
+const READER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The arguments of `append`.
 #[derive(Args)]
@@ -123,11 +125,16 @@ async fn read_batch(input: &mut BufReader<tokio::io::Stdin>) -> Result<Vec<Vec<u
 
 /// Reads the offsets of the records that the trace `name` has.
 async fn get_offsets(address: &Address, group: &Group, name: &str) -> Result<Range<u64>> {
+    find_offsets(address, group, name).await?.ok_or_else(|| address.report_absent())
+}
+
+/// As [`get_offsets`], but returns `None` for an absent trace.
+async fn find_offsets(address: &Address, group: &Group, name: &str) -> Result<Option<Range<u64>>> {
     let selection = ObjectRead { name: name.into(), metadata_only: true, ..Default::default() };
     let snapshot = group.read().object_with(selection).no_touch().await?;
-    let object = snapshot.objects.get(name).ok_or_else(|| address.report_absent())?;
+    let Some(object) = snapshot.objects.get(name) else { return Ok(None) };
     ensure!(object.kind() == Kind::Trace, "'{address}' is not a trace; use `tiermem get`");
-    Ok(object.trace_start_offset..object.trace_length)
+    Ok(Some(object.trace_start_offset..object.trace_length))
 }
 
 /// The arguments of `tail`.
@@ -142,7 +149,7 @@ pub struct TailArguments {
     /// Print all records from this offset instead; 0 prints the whole trace
     #[arg(long, value_name = "OFFSET", conflicts_with = "count")]
     from: Option<u64>,
-    /// Keep printing records as they are appended
+    /// Keep printing records as they are appended, and wait for an absent trace
     #[arg(short, long)]
     follow: bool,
     /// Leave the idle time and the tier of the group unchanged
@@ -157,7 +164,7 @@ impl TailArguments {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.create_client()?;
         let (group, name) = self.address.resolve_object(&client)?;
-        get_offsets(&self.address, &group, name).await?;
+        let offsets = find_offsets(&self.address, &group, name).await?;
         let request = ReadRequest {
             namespace: group.namespace().to_owned(),
             group: group.name().to_owned(),
@@ -173,23 +180,22 @@ impl TailArguments {
             length: 0,
             offset: 0,
         };
-        let Trace { start_offset, length: mut end_offset, .. } = reader.open_page(0).await?.0;
+        if offsets.is_none() {
+            ensure!(self.follow, self.address.report_absent());
+            print_diagnostic(format_args!("waiting for the trace '{}'", self.address));
+            reader.offset = self.from.unwrap_or(0);
+            return reader.follow_trace().await;
+        }
+        let Trace { start_offset, length: end_offset, .. } = reader.open_page(0).await?.0;
         reader.offset = match self.from {
             None => end_offset.saturating_sub(self.count).max(start_offset),
             Some(0) => start_offset,
             Some(offset) => offset,
         };
-        loop {
-            while reader.offset < end_offset {
-                reader.print_page(PAGE_RECORD_COUNT.min(end_offset - reader.offset)).await?;
-            }
-            if !self.follow {
-                return Ok(());
-            }
-            tokio::time::sleep(FOLLOW_INTERVAL).await;
-            ensure!(has_reader(io::stdout()), StdoutClosed);
-            end_offset = reader.open_page(0).await?.0.length;
+        while reader.offset < end_offset {
+            reader.print_page(PAGE_RECORD_COUNT.min(end_offset - reader.offset)).await?;
         }
+        if self.follow { reader.follow_trace().await } else { Ok(()) }
     }
 }
 
@@ -215,15 +221,54 @@ impl TraceReader<'_> {
         request.traces[0].limit = Some(limit);
         let (mut header, data) = self.client.read_stream(request).await?;
         let trace = header.traces.pop().ok_or_else(|| self.address.report_absent())?;
-        let is_same = trace.created_version == 0
-            || *self.created_version.get_or_insert(trace.created_version) == trace.created_version;
-        ensure!(
-            is_same && trace.length >= self.length,
-            "the trace '{}' was replaced",
-            self.address
-        );
+        self.check_identity(trace.created_version, trace.length >= self.length)?;
         self.length = trace.length;
         Ok((trace, data))
+    }
+
+    fn check_identity(&mut self, created_version: u64, is_continuous: bool) -> Result<()> {
+        let is_same = created_version == 0
+            || *self.created_version.get_or_insert(created_version) == created_version;
+        ensure!(is_same && is_continuous, "the trace '{}' was replaced", self.address);
+        Ok(())
+    }
+
+    /// Prints the records from `offset` as they are appended. It skips trimmed ones with a warning.
+    async fn follow_trace(&mut self) -> Result<()> {
+        loop {
+            let request = WatchRequest {
+                namespace: self.request.namespace.clone(),
+                group: self.request.group.clone(),
+                trace: Some(self.request.traces[0].name.clone()),
+                offset: self.offset,
+                ..Default::default()
+            };
+            let mut follower = Follower::new(self.client.clone(), request)?;
+            let error = loop {
+                match timeout(READER_CHECK_INTERVAL, follower.receive_page()).await {
+                    Ok(Ok(page)) => self.print_followed_page(page).await?,
+                    Ok(Err(error)) => break error,
+                    Err(_) => ensure!(has_reader(io::stdout()), StdoutClosed),
+                }
+            };
+            if error.kind() != ErrorKind::Conflict
+                || self.open_page(0).await?.0.start_offset <= self.offset
+            {
+                return Err(error.into());
+            }
+        }
+    }
+
+    async fn print_followed_page(&mut self, page: WatchResponse) -> Result<()> {
+        let WatchResponse { records, first_offset, created_version, .. } = page;
+        ensure!(
+            created_version != 0 || self.created_version.is_none() || self.offset > self.length,
+            self.address.report_absent()
+        );
+        self.check_identity(created_version, true)?;
+        let record_sizes = records.iter().map(|record| record.len() as u32).collect();
+        let trace = Trace { first_offset, records, record_sizes, ..Default::default() };
+        Ok(self.print_records(trace, stream::empty().boxed()).await??)
     }
 
     /// Prints up to `limit` records, or fewer if the stream is interrupted after the first one.

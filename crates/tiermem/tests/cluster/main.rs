@@ -26,3 +26,4 @@ mod support;
 mod transfer;
 mod trims;
 mod up;
+mod watches;

@@ -6,6 +6,7 @@ mod isolation;
 mod listeners;
 mod quotas;
 mod request_ids;
+mod signed_tokens;
 mod stale_maps;
 mod tenant_deletion;
 mod tokens;
