@@ -251,7 +251,6 @@ async def test_update_keeps_the_ttl(
         assert group.read(["seat"]).objects["seat"].ttl == ttl
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="MCP-10")
 @pytest.mark.parametrize("tool_name", ["list_memories", "search_memories"])
 async def test_foreign_object_with_the_size_of_its_text_is_skipped(
     server: mcp.Client, client: tiermem.Client, namespace: str, tool_name: str

@@ -11,8 +11,8 @@ use tiermem_proto::search_limits::MAX_FIELD_BYTES;
 
 use super::tools::ToolError;
 
-/// The search fields of this many objects fit into one response.
-const OBJECTS_PER_READ: usize = 50;
+/// The data and the search fields of this many objects fit into one response.
+const OBJECTS_PER_READ: usize = 25;
 
 pub struct StoredMemory {
     pub version: u64,
@@ -26,9 +26,8 @@ fn may_be_memory(object: &Object) -> bool {
         && (1..=MAX_FIELD_BYTES).contains(&object.size)
 }
 
-/// Whether `object` with the searchable `text` is a memory, as far as that shows without its data.
-pub fn is_memory(object: &Object, text: &str) -> bool {
-    may_be_memory(object) && text.len() as u64 == object.size
+fn is_memory(object: &Object, fields: &SearchFields) -> bool {
+    may_be_memory(object) && object.size == fields.text.len() as u64 && object.data == fields.text
 }
 
 pub fn format_write_time(time_us: u64) -> Option<String> {
@@ -36,8 +35,21 @@ pub fn format_write_time(time_us: u64) -> Option<String> {
     time.map(|time| time.to_rfc3339_opts(SecondsFormat::Secs, true))
 }
 
-fn select_fields(name: &str) -> ObjectRead {
-    ObjectRead { name: name.into(), search_fields: true, ..Default::default() }
+/// Reads each of `names` twice: with its data, and then with its search fields.
+fn create_request<'a>(group: &Group, names: impl Iterator<Item = &'a str>) -> ReadRequest {
+    let select_parts = |name: &str| {
+        let object = ObjectRead { name: name.into(), ..Default::default() };
+        [
+            ObjectRead { length: Some(MAX_FIELD_BYTES), ..object.clone() },
+            ObjectRead { search_fields: true, ..object },
+        ]
+    };
+    ReadRequest {
+        namespace: group.namespace().into(),
+        group: group.name().into(),
+        objects: names.flat_map(select_parts).collect(),
+        ..Default::default()
+    }
 }
 
 fn decode_fields(object: &Object) -> Result<SearchFields, ToolError> {
@@ -51,17 +63,10 @@ pub async fn read_memory(
     group: &Group,
     name: &str,
 ) -> Result<Option<StoredMemory>, ToolError> {
-    let data =
-        ObjectRead { name: name.into(), length: Some(MAX_FIELD_BYTES), ..Default::default() };
-    let request = ReadRequest {
-        namespace: group.namespace().into(),
-        group: group.name().into(),
-        objects: vec![data, select_fields(name)],
-        ..Default::default()
-    };
+    let request = create_request(group, std::iter::once(name));
     let [object, fields] = &client.read(request).await?.objects[..] else { return Ok(None) };
     let fields = decode_fields(fields)?;
-    if !is_memory(object, &fields.text) || object.data != fields.text {
+    if !is_memory(object, &fields) {
         return Err(ToolError(format!(
             "{name:?} is no memory, but an object of another program; use another name"
         )));
@@ -70,19 +75,20 @@ pub async fn read_memory(
     Ok(Some(StoredMemory { version: object.version, fields, ttl }))
 }
 
-/// Describes the memories among the described `objects`, in the order of their names.
+/// Describes the memories among the described `objects`, in the same order.
 pub async fn select_memories(
+    client: &Client,
     group: &Group,
     mut objects: Vec<Object>,
 ) -> Result<Vec<Object>, ToolError> {
     objects.retain(may_be_memory);
     let mut memories = Vec::new();
     for batch in objects.chunks(OBJECTS_PER_READ) {
-        let selections = batch.iter().map(|object| select_fields(&object.name));
-        let read = selections.fold(group.read(), |read, selection| read.object_with(selection));
-        for object in read.no_touch().await?.objects.into_values() {
-            if is_memory(&object, &decode_fields(&object)?.text) {
-                memories.push(Object { data: Default::default(), ..object });
+        let request = create_request(group, batch.iter().map(|object| object.name.as_str()));
+        let response = client.read(ReadRequest { no_touch: true, ..request }).await?;
+        for [object, fields] in response.objects.as_chunks().0 {
+            if is_memory(object, &decode_fields(fields)?) {
+                memories.push(Object { data: Default::default(), ..object.clone() });
             }
         }
     }

@@ -86,10 +86,10 @@ fn select_attributes(json: &str, max_bytes: usize) -> Option<Attributes> {
     (json.len() <= max_bytes).then(|| Attributes::from_stored_json(json.into()))
 }
 
-/// Returns `None` if the hit is no memory.
-fn convert_hit(hit: SearchHit) -> Option<Hit> {
+/// Returns `None` if the hit is none of `memories`.
+fn convert_hit(hit: SearchHit, memories: &[Object]) -> Option<Hit> {
     let Object { name, version, .. } =
-        hit.object.filter(|object| memories::is_memory(object, &hit.text))?;
+        hit.object.filter(|object| memories.iter().any(|memory| memory.name == object.name))?;
     let text = truncate_text(&hit.text, EXCERPT_BYTES).to_owned();
     let attributes = select_attributes(&hit.attributes_json, EXCERPT_BYTES);
     let truncated = text.len() < hit.text.len() || attributes.is_none();
@@ -270,8 +270,10 @@ impl MemoryTools {
             let search = filter.iter().fold(search, SearchBuilder::filter);
             let hits = search.limit(hit_count).offset(offset).metadata_only().await?.hits;
             let is_last = hits.len() < hit_count as usize;
+            let objects = hits.iter().filter_map(|hit| hit.object.clone()).collect();
+            let memories = memories::select_memories(&self.client, &self.group, objects).await?;
             for hit in hits {
-                if convert_hit(hit).is_some_and(|hit| !page.try_push(hit)) {
+                if convert_hit(hit, &memories).is_some_and(|hit| !page.try_push(hit)) {
                     break 'pages;
                 }
                 offset += 1;
@@ -319,7 +321,7 @@ impl MemoryTools {
             let mut result = read.await?.ranges.pop().unwrap_or_default();
             cursor = result.objects.pop_if(|_| !result.next_cursor.is_empty()).map(|o| o.name);
             for Object { name, version, size, .. } in
-                memories::select_memories(&self.group, result.objects).await?
+                memories::select_memories(&self.client, &self.group, result.objects).await?
             {
                 if !page.try_push(ListEntry { name: name.clone(), version, size }) {
                     cursor = Some(name);
