@@ -17,3 +17,10 @@ message, and now require the order of the transcript.
   latest timestamp with the summary, and fold the whole transcript again if a batch is older. That makes an append depend on a read of all records, and was not built.
 - The SDK imports 500 entries or 1 MiB at a time. A last batch with only dropped entries equals the next turn of a process that still runs, so it still becomes the latest branch. A model tester
   showed that with the real CLI (`clients/import_in_several_batches_hides_resumed_turns`).
+
+## Fix of both remainders
+
+- The summary has a digest of the last `uuid`. An append that does not continue it folds the whole merged transcript, so a normal turn still reads no record.
+- A batch that directly follows an import or a repeated batch continues that import if its timestamps precede the newest stored one. The next turn of a running process has later ones.
+
+The tests are `test_import_of_an_older_transcript_keeps_the_summary` and `test_turn_after_an_import_is_ordered_by_its_time`.

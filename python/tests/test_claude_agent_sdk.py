@@ -3,6 +3,7 @@
 import asyncio
 import uuid
 from typing import Any
+from unittest import mock
 
 import pytest
 from claude_agent_sdk.testing import run_session_store_conformance
@@ -187,12 +188,37 @@ def test_import_of_an_older_transcript_keeps_the_latest_leaf(
     assert asyncio.run(store.load(KEY)) == first + second + resumed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-163: it folds each batch")
-def test_import_of_an_older_transcript_keeps_the_summary(store: TiermemSessionStore) -> None:
-    for names in "a1", "b2", "c3", "a1b2":
+@pytest.mark.parametrize("import_batches", ["a1b2", "a1 b2", "a1b 2", "a 1"])
+def test_import_of_an_older_transcript_keeps_the_summary(
+    store: TiermemSessionStore, import_batches: str
+) -> None:
+    for names in "a1", "b2", "c3", *import_batches.split():
         asyncio.run(store.append(KEY, create_transcript(names)))
     (summary,) = asyncio.run(store.list_session_summaries(KEY["project_key"]))
     assert summary["data"]["custom_title"] == "3"
+
+
+@pytest.mark.parametrize("split_index", [2, 3])
+@pytest.mark.parametrize("is_dropped", [True, False])
+def test_turn_after_an_import_is_ordered_by_its_time(
+    store: TiermemSessionStore, is_dropped: bool, split_index: int
+) -> None:
+    first, resumed, other = create_turn("a", None), create_turn("c", "a"), create_turn("b", "a")
+    for turn, minute in (first, 1), (resumed, 3), (other, 2 if is_dropped else 4):
+        turn[0]["timestamp"] = f"2027-01-01T00:0{minute}:00.000Z"
+    imported = first + other
+    start_index = split_index if is_dropped else 2
+    for batch in first, resumed, imported[:start_index], imported[start_index:]:
+        asyncio.run(store.append(KEY, batch))
+    expected = first + (other + resumed if is_dropped else resumed + other)
+    assert asyncio.run(store.load(KEY)) == expected
+
+
+def test_append_that_continues_the_leaf_reads_no_records(store: TiermemSessionStore) -> None:
+    with mock.patch("tiermem.claude_agent_sdk._read_batches", side_effect=AssertionError):
+        for names in "1", "a2", "3", "bc", "d":
+            asyncio.run(store.append(KEY, create_transcript(names)))
+    assert asyncio.run(store.load(KEY)) == create_transcript("1a23bcd")
 
 
 def test_logical_parent_behind_its_compaction_boundary_moves_no_entry(

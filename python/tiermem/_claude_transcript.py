@@ -6,9 +6,10 @@ missing parent, and depend on the order of the entries.
 
 from __future__ import annotations
 
+import hashlib
 import itertools
 import json
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, TypeAlias
 
 _PARENT_KEY = "parentUuid"
@@ -31,16 +32,19 @@ def merge_batches(batches: Sequence[bytes]) -> list[Any]:
     entries: list[Any] = []
     batch_starts: list[int] = []
     latest_entries: dict[_Key, Any] = {}
-    identified_batches: set[bytes] = set()
+    batch_ends: dict[bytes, int] = {}
+    retried_ends: dict[int, int] = {}
     for data in batches:
         batch = json.loads(data)
         identified = {uuid: entry for entry in batch if (uuid := get_string_field(entry, "uuid"))}
         latest_entries.update(identified.items())
-        if data not in identified_batches:
-            batch_starts += [len(entries)] * len(batch)
-            entries += batch
+        if data in batch_ends:
+            retried_ends[len(entries)] = batch_ends[data]
+            continue
+        batch_starts += [len(entries)] * len(batch)
+        entries += batch
         if identified:
-            identified_batches.add(data)
+            batch_ends[data] = len(entries) - 1
     uuids = [get_string_field(entry, "uuid") for entry in entries]
     keys: list[_Key] = [uuid or index for index, uuid in enumerate(uuids)]
     uuid_indexes: dict[str, int] = {}
@@ -63,23 +67,36 @@ def merge_batches(batches: Sequence[bytes]) -> list[Any]:
                 repeated_indexes.add(old)
                 new, old = new + step, old + step
     entries_by_key = dict(zip(keys, entries, strict=True)) | latest_entries
-    return [entries_by_key[key] for key in _order_keys(keys, entries, batch_starts)]
+    return [entries_by_key[key] for key in _order_keys(keys, entries, batch_starts, retried_ends)]
 
 
-def _order_keys(keys: list[_Key], entries: list[Any], batch_starts: list[int]) -> list[_Key]:
+def _order_keys(
+    keys: list[_Key], entries: list[Any], batch_starts: list[int], retried_ends: dict[int, int]
+) -> list[_Key]:
     """Return each key once, in the order of the appends, with imported entries in their gaps.
 
     A batch is an import if it repeats an unchanged entry with a `uuid`. Readers take the last title
-    and the last leaf, so its new entries must precede the turns that followed their gap.
+    and the last leaf, so its new entries must precede the turns that followed their gap. A batch
+    that directly follows an import continues it if it is older than a stored entry.
+
+    Args:
+        retried_ends: By the start of a batch that follows a repeated batch, the last index of that.
     """
+    import_end_key: _Key | None = None
     ordered_keys: list[_Key] = []
     stored_entries: dict[_Key, Any] = {}
-    for _, group in itertools.groupby(range(len(keys)), batch_starts.__getitem__):
+    for start, group in itertools.groupby(range(len(keys)), batch_starts.__getitem__):
+        if start in retried_ends:
+            import_end_key = keys[retried_ends[start]]
         batch = {keys[index]: entries[index] for index in group}
         repeated_keys = {key for key, entry in batch.items() if stored_entries.get(key) == entry}
         is_import = any(isinstance(key, str) for key in repeated_keys)
         new_keys: list[_Key] = []
         last_repeated_key: _Key | None = None
+        if import_end_key is not None and not is_import:
+            is_import = _continues_import(list(batch.values()), stored_entries)
+            last_repeated_key = import_end_key if is_import else None
+        import_end_key = next(reversed(batch)) if is_import else None
         for key in batch:
             if key not in stored_entries:
                 new_keys.append(key)
@@ -95,6 +112,37 @@ def _order_keys(keys: list[_Key], entries: list[Any], batch_starts: list[int]) -
         ordered_keys[index:index] = new_keys
         stored_entries.update(batch)
     return ordered_keys
+
+
+def _continues_import(batch: list[Any], stored_entries: dict[_Key, Any]) -> bool:
+    """Return whether `batch` is older than the newest of `stored_entries`.
+
+    An entry that only names a leaf is as old as that leaf. Timestamps sort as text.
+    """
+    leaves = [stored_entries.get(get_string_field(e, "leafUuid") or "", {}) for e in batch]
+    times = _list_timestamps(batch + leaves)
+    return bool(times) and max(times) < max(_list_timestamps(stored_entries.values()), default="")
+
+
+def _list_timestamps(entries: Iterable[Any]) -> list[str]:
+    return [time for entry in entries if (time := get_string_field(entry, "timestamp"))]
+
+
+def encode_leaf(entries: Sequence[Any], previous_leaf: str) -> str:
+    """Identify the last `uuid` of `entries`, which follow the entry that `previous_leaf` names."""
+    uuids = (get_string_field(entry, "uuid") for entry in reversed(entries))
+    uuid = next(filter(None, uuids), None)
+    return _digest_uuid(uuid) if uuid else previous_leaf
+
+
+def continues_leaf(entries: Sequence[Any], leaf: str) -> bool:
+    """Return whether `entries` extend a transcript for which `encode_leaf` has returned `leaf`."""
+    first = next((e for e in entries if get_string_field(e, "uuid") and _PARENT_KEY in e), None)
+    return first is None or _digest_uuid(get_string_field(first, _PARENT_KEY)) == leaf
+
+
+def _digest_uuid(uuid: str | None) -> str:
+    return hashlib.sha256(json.dumps(uuid).encode()).hexdigest()[:32] if uuid else ""
 
 
 def sort_after_parents(entries: Sequence[Any]) -> list[Any]:

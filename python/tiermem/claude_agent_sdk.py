@@ -3,7 +3,7 @@
 A session is the group `PROJECT_KEY/SESSION_ID`, with a percent-encoded project key. It has:
 
     t/SUBPATH   a trace with one line for each call of `append`; the main transcript is `t/`
-    summary     the SDK's summary of the main transcript, with its time in the metadata
+    summary     the SDK's summary of the main transcript, with its time and leaf in the metadata
 
 Each change is one commit. It is conditional, so it has no effect if it arrives after a later one.
 """
@@ -42,6 +42,8 @@ from ._adapter import (
 )
 from ._arguments import check_string, create_type_error
 from ._claude_transcript import (
+    continues_leaf,
+    encode_leaf,
     link_across_gaps,
     merge_batches,
     sort_after_parents,
@@ -58,6 +60,8 @@ __all__ = ["TiermemSessionStore"]
 _FORMAT_VERSION = 1
 _MAIN_TRANSCRIPT = "t/"
 _SUMMARY = "summary"
+_LEAF_KEY = "leaf"
+"""It is absent if the last batch is not at the end of the transcript, as after an import."""
 _MAX_RECORD_BYTES = 16 << 20
 _READS_PER_CALL = 500
 """The timeout of the client covers all reads of one call."""
@@ -103,14 +107,9 @@ class TiermemSessionStore(SessionStore):
         An entry follows its parent. If that was never stored, the preceding entry is its parent.
         """
         group, name = self._get_group(key), _format_transcript_name(key)
-        selections = [ObjectRead(name, metadata_only=True)]
-        snapshot = await run_async(_group.read(group, selections, {name: None}))
-        if name not in snapshot.traces:
+        if (batches := await run_async(_read_batches(group, name))) is None:
             return None
-        lines = b"".join(snapshot.traces[name].records).splitlines()
-        for line in lines:
-            check_format_version(snapshot.objects[name], line[0], _FORMAT_VERSION)
-        transcript = sort_after_parents(merge_batches([line[1:] for line in lines]))
+        transcript = sort_after_parents(merge_batches(batches))
         link_across_gaps(transcript)
         return transcript
 
@@ -189,7 +188,9 @@ class TiermemSessionStore(SessionStore):
             puts = {}
             if name == _MAIN_TRANSCRIPT:
                 now = yield from self._get_namespace(key).estimate_time()
-                puts[_SUMMARY] = _fold_summary(objects.get(_SUMMARY), key, json.loads(data), now)
+                puts[_SUMMARY] = yield from _fold_summary(
+                    group, objects.get(_SUMMARY), key, data, now
+                )
             versions = {name: objects[name].version if name in objects else 0}
             try:
                 yield from _group.commit(group, puts, {name: records}, if_object_versions=versions)
@@ -246,11 +247,29 @@ def _decode_summary(session_id: str, stored: Object) -> SessionSummaryEntry:
     return {"session_id": session_id, "mtime": int(stored.metadata["mtime"]), "data": data}
 
 
+def _read_batches(group: GroupBase, name: str) -> Operation[list[bytes] | None]:
+    snapshot = yield from _group.read(group, [ObjectRead(name, metadata_only=True)], {name: None})
+    if name not in snapshot.traces:
+        return None
+    lines = b"".join(snapshot.traces[name].records).splitlines()
+    for line in lines:
+        check_format_version(snapshot.objects[name], line[0], _FORMAT_VERSION)
+    return [line[1:] for line in lines]
+
+
 def _fold_summary(
-    stored: Object | None, key: SessionKey, entries: list[SessionStoreEntry], now: float
-) -> Put:
+    group: GroupBase, stored: Object | None, key: SessionKey, batch: bytes, now: float
+) -> Operation[Put]:
+    """A `batch` that does not continue the leaf may be an import, so all entries are folded."""
     previous = _decode_summary(key["session_id"], stored) if stored else None
+    mtime = max(int(now * 1000), previous["mtime"] + 1 if previous else 0)
+    entries, leaf = json.loads(batch), stored.metadata.get(_LEAF_KEY) if stored else ""
+    if stored and (leaf is None or not continues_leaf(entries, leaf)):
+        batches = (yield from _read_batches(group, _MAIN_TRANSCRIPT)) or []
+        transcript = sort_after_parents(merge_batches([*batches, batch]))
+        leaf = "" if transcript[-len(entries) :] == entries else None
+        previous, entries = None, transcript
     summary = fold_session_summary(previous, key, entries)
-    mtime = max(int(now * 1000), summary["mtime"] + 1)
+    metadata = {} if leaf is None else {_LEAF_KEY: encode_leaf(entries, leaf)}
     data = add_format_version(json.dumps(summary["data"]).encode(), _FORMAT_VERSION)
-    return Put(data, metadata={"mtime": str(mtime)})
+    return Put(data, metadata=metadata | {"mtime": str(mtime)})
