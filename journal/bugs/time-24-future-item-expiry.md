@@ -23,3 +23,12 @@ of an item with a TTL, while the manual promises that reads and commits continue
 
 Since cluster version 7, an item of the current format has a write time that the cluster [corrects](search-22-disputed-write-times.md). An expiry at that time plus the TTL
 [was tried](../attempts/time-24-future-item-expiry.md), and hides a live item.
+
+## Closed by object TTLs
+
+A new item has an [object TTL](../design/object-ttls.md) and no expiry time, so no client stores a disputed time. The cluster starts the TTL when its clocks agree. A refresh is a commit of `ttls`, conditional on the version of the item.
+Migrated items, and puts before cluster version 8, keep the old form and its remainder. The tests are in `test_langgraph_object_ttls.py`.
+
+The first version left the expiry to the cluster alone. `delayed_search_restores_expired_item.py` then failed: after an outage, a search returned and refreshed an item before its deletion.
+Reads therefore omit an item whose `expiry_time` has passed. An unstamped TTL has only an estimate from one clock, so that needs a second read with the same time.
+That script now waits for the start of the TTL, because an outage before the stamp delays it.

@@ -4,8 +4,21 @@ from collections.abc import Callable
 
 import pytest
 
+from tiermem import InvalidArgumentError, Put, _group
 from tiermem._adapter import Namespace, TimeBounds
 from tiermem._operation import Operation
+
+
+def refuse_object_ttls(monkeypatch: pytest.MonkeyPatch) -> None:
+    """As at cluster version 7, so that the items of a store get expiry times in their metadata."""
+    commit = _group.commit
+
+    def commit_without_ttls(group, puts=None, *args, **options):
+        if any(isinstance(put, Put) and put.ttl for put in (puts or {}).values()):
+            raise InvalidArgumentError("the TTLs of objects need cluster version 8")
+        return commit(group, puts, *args, **options)
+
+    monkeypatch.setattr(_group, "commit", commit_without_ttls)
 
 
 def replace_cluster_time(

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import pytest
 from cluster import Cluster, run_cluster
+from cluster_time import refuse_object_ttls
 from secure_cluster import SecureCluster
 
 import tiermem
@@ -35,6 +36,13 @@ def secure(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecureCluster]:
 def client(cluster: Cluster) -> Iterator[tiermem.Client]:
     with tiermem.Client(cluster.endpoints, timeout=60) as client:
         yield client
+
+
+@pytest.fixture
+def without_object_ttls() -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as patch:
+        refuse_object_ttls(patch)
+        yield
 
 
 @pytest.fixture

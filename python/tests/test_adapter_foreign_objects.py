@@ -12,6 +12,7 @@ from unittest import mock
 import chat_graphs
 import pytest
 from cluster import wait_until
+from cluster_time import refuse_object_ttls
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.sqlite import SqliteSaver
 
@@ -215,7 +216,10 @@ def test_deletion_of_the_old_index_keeps_concurrent_foreign_objects(client, name
     assert {pair for pair in describe_objects(group) if pair[0].startswith("x/")} == expected
 
 
-def test_store_keeps_foreign_objects(client, namespace):
+@pytest.mark.parametrize("has_object_ttls", [False, True])
+def test_store_keeps_foreign_objects(client, namespace, monkeypatch, has_object_ttls):
+    if not has_object_ttls:
+        refuse_object_ttls(monkeypatch)
     index = {"dims": 2, "embed": lambda texts: [[1.0, len(text)] for text in texts]}
     store = TiermemStore(client, namespace=namespace, index=index)
     group = client.group(namespace, "bela.")
@@ -223,7 +227,7 @@ def test_store_keeps_foreign_objects(client, namespace):
     store.put(("bela",), "seat", {"text": "window"}, ttl=60)
     store.put(("bela",), "old", {"text": "old"}, ttl=1e-4)
     store.put(("cleo",), "diet", {"text": "vegan"})
-    wait_until(store.sweep_ttl)
+    wait_until(lambda: store.sweep_ttl() >= 0 and group.get("i/old") is None)
     store.build_indexes()
     assert store.get(("bela",), "seat", refresh_ttl=True).value == {"text": "window"}
     for options in ({}, {"query": "seat"}, {"filter": {"text": {"$ne": "old"}}}):

@@ -111,7 +111,7 @@ def test_maintenance_stays_within_the_prefix(client, saver, users):
 
 
 def test_sweep_visits_the_namespace_of_each_user(client, store, users):
-    store.put((users[0], "facts"), "seat", {}, ttl=1e-6)
+    store.put((users[0], "facts"), "seat", {}, ttl=1e-5)
     wait_until(lambda: store.sweep_ttl() >= 0 and not list(client.list_groups(users[0])))
 
 

@@ -1,4 +1,4 @@
-"""The TTLs of store items follow the time of the cluster."""
+"""The expiry times of store items without an object TTL follow the time of the cluster."""
 
 import time
 from unittest import mock
@@ -9,6 +9,8 @@ from cluster_time import replace_cluster_time
 from tiermem import Client, UnavailableError
 from tiermem._adapter import Namespace, TimeBounds
 from tiermem.langgraph import TiermemStore
+
+pytestmark = pytest.mark.usefixtures("without_object_ttls")
 
 
 @pytest.mark.parametrize("skew_days", [-90, 90])
@@ -239,14 +241,8 @@ def test_ttl_starts_at_a_time_that_is_sampled_after_the_read(client, namespace, 
         store.put(("user",), "key", {}, ttl=60)
         store.get(("user",), "key", refresh_ttl=True)
     call_names = [name for name, _, _ in native.method_calls]
-    assert call_names == 2 * ["read", "sample_time_bounds", "commit"]
+    # The first attempt of the put has an object TTL.
+    first_index = len(call_names) - 6
+    assert not {"sample_time_bounds", "commit"} & set(call_names[:first_index])
+    assert call_names[first_index:] == 2 * ["read", "sample_time_bounds", "commit"]
     assert native.sample_time_bounds.call_args_list == 2 * [mock.call(namespace, "user.")]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TIME-24: the start is unknown")
-def test_item_that_was_put_under_disputed_clocks_expires_in_time(client, namespace, monkeypatch):
-    store = TiermemStore(client, namespace=namespace)
-    replace_cluster_time(monkeypatch, time.time, 86_400)
-    store.put(("user",), "key", {}, ttl=60)
-    replace_cluster_time(monkeypatch, lambda: time.time() + 7200)
-    assert store.get(("user",), "key", refresh_ttl=False) is None

@@ -58,6 +58,7 @@ def test_deletion_of_runs_reads_only_their_threads(client: Client, namespace: st
     assert len(list(saver.list(None))) == 2 * 33 - 4
 
 
+@pytest.mark.usefixtures("without_object_ttls")
 def test_sweep_reads_only_groups_that_are_due(
     client: Client, namespace: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

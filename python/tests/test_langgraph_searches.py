@@ -44,6 +44,7 @@ def test_search_sees_whole_batches(client, namespace, monkeypatch, options, batc
     assert texts == (["0", "1", "2"] if "query" in options else ["0"])
 
 
+@pytest.mark.usefixtures("without_object_ttls")
 def test_item_that_expires_during_a_search_stays_expired(client, namespace, monkeypatch):
     clock = SimpleNamespace(seconds=0.0)
     replace_cluster_time(monkeypatch, lambda: clock.seconds)
@@ -69,6 +70,7 @@ def test_booleans_equal_no_number(client, namespace, wrap_value):
 
 
 @pytest.mark.parametrize("exclusion", ["expiry", "filter"])
+@pytest.mark.usefixtures("without_object_ttls")
 def test_excluded_item_of_another_model_fails_no_search(client, namespace, monkeypatch, exclusion):
     def open_store(padding):
         def embed_texts(texts):

@@ -121,6 +121,7 @@ def test_random_operations_match_the_in_memory_store(store: TiermemStore, seed: 
             assert call_store("search", prefix, limit=3, offset=2, **options) == actual[2:5]
 
 
+@pytest.mark.usefixtures("without_object_ttls")
 def test_ttl_expires_refreshes_and_sweeps(
     client: Client, namespace: str, clock: SimpleNamespace
 ) -> None:
@@ -255,6 +256,7 @@ def test_reads_and_deletions_work_over_the_quota(secure: SecureCluster) -> None:
     assert store.search(("user",), query="8")[0].key != "8"
 
 
+@pytest.mark.usefixtures("without_object_ttls")
 def test_sweep_keeps_the_overrides_of_an_empty_group(
     store: TiermemStore, client: Client, namespace: str, clock: SimpleNamespace
 ) -> None:
@@ -301,6 +303,7 @@ def create_full_batch(value: dict[str, Any], ttl: float | None = None) -> list[P
         ({"text": "embedded"}, None),
     ],
 )
+@pytest.mark.usefixtures("without_object_ttls")
 def test_full_batch_ignores_the_refresh_of_another_item(
     store: TiermemStore, monkeypatch: pytest.MonkeyPatch, value: dict[str, Any], ttl: float | None
 ) -> None:

@@ -59,6 +59,7 @@ def test_writer_does_not_starve_a_search_of_large_values(store, monkeypatch, max
 
 
 @pytest.mark.parametrize("live_key", ["3", "9", None])
+@pytest.mark.usefixtures("without_object_ttls")
 def test_writer_does_not_starve_a_listing(store, client, namespace, monkeypatch, live_key):
     keys = list(map(str, range(10)))
     store.batch([PutOp(NAMESPACE, key, {}, ttl=60 if key == live_key else 1) for key in keys])
@@ -75,6 +76,7 @@ def test_writer_does_not_starve_a_listing(store, client, namespace, monkeypatch,
     assert store.list_namespaces() == ([NAMESPACE] if live_key else [])
 
 
+@pytest.mark.usefixtures("without_object_ttls")
 def test_reader_does_not_starve_a_batch(store, client, namespace, monkeypatch):
     store.batch([PutOp(NAMESPACE, key, {"n": 0}, ttl=60) for key in "ab"])
     created_at = store.get(NAMESPACE, "a").created_at
@@ -115,6 +117,7 @@ def test_reader_does_not_starve_a_batch(store, client, namespace, monkeypatch):
     assert client.group(namespace, "user.").get("w") is None
 
 
+@pytest.mark.usefixtures("without_object_ttls")
 def test_refresh_follows_the_priority_of_a_crashed_writer(store, client, namespace):
     store.put(NAMESPACE, "key", {}, ttl=60)
     group = client.group(namespace, "user.")

@@ -20,9 +20,13 @@ from tiermem.langgraph import TiermemStore
 
 
 def check_search(cluster: Cluster) -> bool:
-    store = TiermemStore(tiermem.Client(cluster.endpoints, timeout=30))
+    store = TiermemStore(client := tiermem.Client(cluster.endpoints, timeout=30))
     store.put(("other",), "first", {})
     store.put(("codes",), "login", {}, ttl=2 / 60)
+    # The TTL starts with a later log entry. Until then, each read estimates another end.
+    group = client.group("langgraph-store", "codes.")
+    while len({group.read(["i/login"]).objects["i/login"].expiry_time for _ in range(2)}) > 1:
+        time.sleep(0.01)
     for node in cluster.nodes[:3]:
         os.kill(node.process.pid, signal.SIGSTOP)
     time.sleep(0.3)

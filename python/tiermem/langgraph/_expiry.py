@@ -1,5 +1,8 @@
 """The TTLs of the items of `TiermemStore`.
 
+A new item has an object TTL, which only `find_overdue_items` concerns. A migrated item, or one from
+before cluster version 8, has its expiry time in its metadata.
+
 The cluster time is an interval. A TTL starts at its end, and an item is hidden or deleted by its
 start, so wrong clocks can only delay an expiry. A TTL that starts while the clocks disagree may end
 far in the future. Its item is marked as provisional, so that a later sweep corrects it.
@@ -8,15 +11,16 @@ far in the future. Its item is marked as provisional, so that a later sweep corr
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 
-from .._adapter import Namespace, TimeBounds
+from .. import _group
+from .._adapter import MAX_COUNT, Namespace, TimeBounds, split_list
 from .._errors import UnavailableError
 from .._operation import Operation
-from .._types import Object, Put
+from .._types import Object, ObjectRead, Put
 from . import _tags as tags
-from ._items import EXPIRY_KEY
+from ._items import EXPIRY_KEY, StoredItem
 
 _PROVISIONAL_KEY = "provisional"
 
@@ -75,6 +79,34 @@ def find_live_item(
             return stored
         time_before = now
     return None
+
+
+def find_overdue_items(
+    namespace: Namespace, items: Sequence[StoredItem]
+) -> Operation[list[StoredItem]]:
+    """Return the `items` whose object TTL has ended, but that the cluster has yet to delete.
+
+    Until a TTL has started, each read gets another estimate of its end from the clock of one node.
+    So only an end that a second read repeats is certain.
+    """
+    if not (items := [item for item in items if item.stored.expiry_time]):
+        return []
+    now = yield from namespace.fetch_time_bounds(items[0].group_name)
+    items_by_group: dict[str, list[StoredItem]] = {}
+    for item in items:
+        if item.stored.expiry_time and item.stored.expiry_time.timestamp() <= now.earliest:
+            items_by_group.setdefault(item.group_name, []).append(item)
+    overdue = []
+    for group_name, candidates in items_by_group.items():
+        for batch in split_list(candidates, MAX_COUNT):
+            selections = [ObjectRead(item.stored.name, metadata_only=True) for item in batch]
+            current = (yield from _group.read(namespace.get_group(group_name), selections)).objects
+            overdue += [
+                item
+                for item in batch
+                if current.get(item.stored.name, item.stored).expiry_time == item.stored.expiry_time
+            ]
+    return overdue
 
 
 def encode_expiry(ttl_seconds: float, now: TimeBounds) -> dict[str, str]:

@@ -45,6 +45,7 @@ class ItemSearch:
         if fields and items.is_exact_json(fields, _MAX_FILTER_DEPTH, _MAX_FILTER_VALUE_COUNT):
             self._conditions["$or"] = [{items.VALUE_KEY: fields}, {items.VALUE_KEY: None}]
         self._upgraded_groups: set[str] = set()
+        self._excluded: set[tuple[str, str, int]] = set()
         self._oversized_items: dict[str, list[Object]] = {}
         self._page_length, self._max_page_length = MAX_COUNT, _MAX_HIT_COUNT
         # Once it is set, the cluster returns the hits without their values.
@@ -105,8 +106,14 @@ class ItemSearch:
                 return list(heapq.merge(matches, others, key=_get_rank))[:result_count]
             hit_count *= 4
 
+    def exclude_items(self, excluded: list[StoredItem]) -> None:
+        self._excluded.update(map(_identify_item, excluded))
+
+    def is_live(self, item: StoredItem, now: TimeBounds | None) -> bool:
+        return _identify_item(item) not in self._excluded and expiry.is_live(item.stored, now)
+
     def _is_match(self, item: StoredItem, now: TimeBounds | None) -> bool:
-        return self._matches_filter(item.value) and expiry.is_live(item.stored, now)
+        return self._matches_filter(item.value) and self.is_live(item, now)
 
     def _rank_oversized_items(
         self, query: bytes | None, now: TimeBounds | None
@@ -213,6 +220,10 @@ class ItemSearch:
                 if oversized := (yield from item_upgrade.upgrade_group(group)):
                     self._oversized_items[name] = oversized
                 self._upgraded_groups.add(name)
+
+
+def _identify_item(item: StoredItem) -> tuple[str, str, int]:
+    return item.group_name, item.stored.name, item.stored.version
 
 
 def _get_rank(item: StoredItem) -> tuple[float, str, str]:

@@ -64,6 +64,7 @@ from ._items import StoredItem
 from ._search import ItemSearch
 
 _CONCURRENT_GROUP_COUNT = 16
+_MAX_TTL_SECONDS = 1000 * 365 * 86_400
 _LONGEST_TIME = 2**33 / 3
 """A Unix time with as many digits as any other, for the validation of sizes."""
 
@@ -88,16 +89,22 @@ class _Put(NamedTuple):
     def measure_bytes(self) -> int:
         return items.measure_search_fields(self.value_json or "", self.vectors)
 
-    def encode(self, old: Object | None, updated: float, now: TimeBounds | None) -> Put | None:
+    def encode(
+        self, old: Object | None, updated: float, now: TimeBounds | None, is_server_ttl: bool
+    ) -> Put | None:
         """Encode the item with the creation time of the live item `old` that it replaces.
 
-        `now` is required if either item has a TTL.
+        `now` is required if `old` has an expiry time, or if a TTL is not `is_server_ttl`.
         """
         if self.value_json is None:
             return None
         if old and now and expiry.get_expiry_time(old) <= now.earliest:
             old = None
         created = float(old.metadata["created"]) if old else updated
+        if is_server_ttl:
+            times = items.encode_times(created, updated, None, None)
+            ttl = self.ttl_minutes and min(self.ttl_minutes * 60, _MAX_TTL_SECONDS)
+            return replace(items.encode_item(self.value_json, self.vectors, times), ttl=ttl)
         times = items.encode_times(created, updated, self.ttl_minutes, None)
         if self.ttl_minutes and now:
             times |= expiry.encode_expiry(self.ttl_minutes * 60, now)
@@ -125,7 +132,7 @@ class TiermemStore(BaseStore):
             namespace: The tiermem namespace, or a function that derives it from the first labels.
             group_prefix: It precedes the labels in the name of each group.
             index: The embedding model and the fields for semantic search.
-            ttl: The defaults for expiry. Reads always omit expired items.
+            ttl: The defaults for expiry. Reads omit expired items.
         """
         self._router = NamespaceRouter(client, namespace, group_prefix)
         self.index_config = index
@@ -149,7 +156,7 @@ class TiermemStore(BaseStore):
         return await run_async(self._run_batch(list(ops), embedder))
 
     def _sweep_ttl(self) -> Operation[int]:
-        """Delete expired items and empty groups, and return the count of the items."""
+        """Delete empty groups, and expired items without an object TTL. Count those items."""
         deleted_count, now = 0, None
         for namespace in (yield from self._router.list_namespaces()):
             now = now or (yield from namespace.sample_time_bounds())
@@ -265,7 +272,7 @@ class TiermemStore(BaseStore):
     def _validate_puts(self, group_name: str, puts: Sequence[_Put]) -> None:
         """Raise the error with which the client would refuse the commit of `puts`."""
         now = TimeBounds(_LONGEST_TIME, _LONGEST_TIME, _LONGEST_TIME, False, False)
-        changes = {put.name: put.encode(None, _LONGEST_TIME, now) for put in puts}
+        changes = {put.name: put.encode(None, _LONGEST_TIME, now, False) for put in puts}
         group = self._get_namespace(group_name).get_group(group_name)
         group._client.validate_commit(
             group._address,
@@ -274,20 +281,31 @@ class TiermemStore(BaseStore):
         )
 
     def _commit_puts(self, group_name: str, puts: Sequence[_Put]) -> Operation[writes.Changes]:
-        namespace = self._get_namespace(group_name)
+        namespace, has_ttl = self._get_namespace(group_name), any(put.ttl_minutes for put in puts)
 
-        def encode_puts(old: Mapping[str, Object]) -> Operation[writes.Changes]:
+        def encode_puts(
+            is_server_ttl: bool, old: Mapping[str, Object]
+        ) -> Operation[writes.Changes]:
             replaced = [old[put.name] for put in puts if put.value_json and put.name in old]
             now = None
-            if any(put.ttl_minutes for put in puts):
+            if has_ttl and not is_server_ttl:
                 now = yield from namespace.sample_time_bounds(group_name)
             elif expiry.can_any_expire(replaced):
                 now = yield from namespace.fetch_time_bounds(group_name)
             updated = now.estimate if now else (yield from namespace.estimate_time())
-            return {put.name: put.encode(old.get(put.name), updated, now) for put in puts}
+            return {
+                put.name: put.encode(old.get(put.name), updated, now, is_server_ttl) for put in puts
+            }
 
         group, names = namespace.get_group(group_name), [put.name for put in puts]
-        return writes.update_items(group, names, encode_puts, precedes_refreshes=True)
+        update_items = functools.partial(writes.update_items, group, names, precedes_refreshes=True)
+        try:
+            return (yield from update_items(functools.partial(encode_puts, True)))
+        except InvalidArgumentError:
+            if not has_ttl:
+                raise
+        # Cluster version 8 is not active.
+        return (yield from update_items(functools.partial(encode_puts, False)))
 
     def _prepare_puts(
         self, ops: list[PutOp], embedder: _Embedder | None
@@ -341,6 +359,8 @@ class TiermemStore(BaseStore):
 
         while stored := (yield from expiry.find_live_item(namespace, group.name, read_item)):
             item = StoredItem.decode(group.name, stored)
+            if (yield from expiry.find_overdue_items(namespace, [item])):
+                break
             if not op.refresh_ttl or (yield from self._refresh_items([item])):
                 return item.create_item()
         return None
@@ -362,9 +382,10 @@ class TiermemStore(BaseStore):
             # An item may have expired during the reads, and another one then takes its rank.
             if expiry.can_any_expire(item.stored for item in matches):
                 now = yield from namespace.fetch_time_bounds(matches[0].group_name)
-            results = [item for item in matches[op.offset :] if expiry.is_live(item.stored, now)]
+            search.exclude_items((yield from expiry.find_overdue_items(namespace, matches)))
+            results = [item for item in matches[op.offset :] if search.is_live(item, now)]
             is_final = attempt_index == MAX_ATTEMPT_COUNT - 1 or all(
-                expiry.is_live(item.stored, now) for item in matches
+                search.is_live(item, now) for item in matches
             )
             if is_final and (not op.refresh_ttl or (yield from self._refresh_items(results))):
                 break
@@ -440,7 +461,7 @@ class TiermemStore(BaseStore):
         """
         objects_by_group: dict[str, list[Object]] = {}
         for item in read_items:
-            if "ttl" in item.stored.metadata:
+            if item.stored.ttl or "ttl" in item.stored.metadata:
                 objects_by_group.setdefault(item.group_name, []).append(item.stored)
         are_live = True
         try:

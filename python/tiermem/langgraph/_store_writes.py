@@ -79,7 +79,7 @@ def update_items(
             return changes
         versions = {name: old[name].version if name in old else 0 for name in changes}
         added = {name: put for name, put in changes.items() if put}
-        new_tags = _select_expiry_tags(put.metadata or {} for put in added.values())
+        new_tags = _select_expiry_tags(map(_estimate_put_times, added.values()))
         if new_tags and first_tags and first_tags[0].name <= new_tags[0]:
             # The earliest existing tag covers the puts.
             versions[first_tags[0].name], new_tags = first_tags[0].version, []
@@ -123,7 +123,34 @@ def _copy_item(group: GroupBase, stored: Object) -> Operation[tuple[Put, int]]:
 
 
 def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) -> Operation[bool]:
-    """Restart the TTLs of the items `objects`, and return `False` if one has expired instead.
+    """Restart the TTLs of the items `objects`, and return `False` if one has expired instead."""
+    group, are_live = namespace.get_group(group_name), True
+    for batch in split_list([stored for stored in objects if stored.ttl], items.ITEMS_PER_COMMIT):
+        are_live &= yield from _restart_server_ttls(group, batch)
+    objects = [stored for stored in objects if not stored.ttl]
+    return (yield from _rewrite_expiry_times(namespace, group_name, objects)) and are_live
+
+
+def _restart_server_ttls(group: GroupBase, objects: Sequence[Object]) -> Operation[bool]:
+    """An item that has been put since the read has a newer TTL, so each conflict drops an item."""
+    are_live = True
+    while objects:
+        versions = {stored.name: stored.version for stored in objects}
+        with suppress(ConflictError):
+            ttls = {stored.name: stored.ttl for stored in objects}
+            yield from _group.commit(group, ttls=ttls, if_object_versions=versions)
+            break
+        selections = [ObjectRead(name, metadata_only=True) for name in versions]
+        current = (yield from _group.read(group, selections)).objects
+        are_live &= len(current) == len(versions)
+        objects = [stored for stored in current.values() if stored.version == versions[stored.name]]
+    return are_live
+
+
+def _rewrite_expiry_times(
+    namespace: Namespace, group_name: str, objects: list[Object]
+) -> Operation[bool]:
+    """`refresh_items` for the items that have their expiry time in their metadata.
 
     A conflicting write may have sampled its time long before that read. Such an item is refreshed
     again. Each write with a later time ends the retries, so busy writers cannot prolong them.
@@ -227,6 +254,19 @@ def _correct_provisional_items(
     return {(s.name, s.version) for s in descriptions if not expiry.exceeds_ttl(s.metadata, now)}
 
 
+def _estimate_put_times(put: Put) -> Mapping[str, str]:
+    """The cluster deletes an item with a TTL, but only a sweep deletes its empty group."""
+    times = put.metadata or {}
+    if isinstance(put.ttl, (int, float)):
+        return {"expires": repr(float(times["updated"]) + put.ttl)}
+    return times
+
+
+def _estimate_item_times(stored: Object) -> Mapping[str, str]:
+    expiry_time = stored.expiry_time
+    return {"expires": repr(expiry_time.timestamp())} if expiry_time else stored.metadata
+
+
 def _select_expiry_tags(item_times: Iterable[Mapping[str, str]]) -> list[str]:
     """Return the tag of the first sweep that must visit the items, if any can expire."""
     names = [expiry.format_sweep_tag(metadata) for metadata in item_times if "expires" in metadata]
@@ -246,7 +286,7 @@ def _reset_tags(
         item_times = [
             {"expires": s.metadata["expires"]}
             if (s.name, s.version) in checked_versions
-            else s.metadata
+            else _estimate_item_times(s)
             for s in filter(items.is_item, objects)
         ]
         puts = tags.encode_tags(

@@ -45,7 +45,10 @@ class _Version(NamedTuple):
     def compute(cls, item: Object | Put) -> _Version:
         times = item.metadata or {}
         content = items.compute_content_digest(cast(bytes, item.data), times)
-        return cls(float(times["updated"]), float(times.get("expires", math.inf)), content)
+        expires = float(times.get("expires", math.inf))
+        if isinstance(item, Object) and item.expiry_time:
+            expires = item.expiry_time.timestamp()
+        return cls(float(times["updated"]), expires, content)
 
     def replaces(self, stored: _Version) -> bool:
         """SQLite has whole seconds, so at equal update times other content is the later one."""
