@@ -24,7 +24,7 @@ of an item with a TTL, while the manual promises that reads and commits continue
 Since cluster version 7, an item of the current format has a write time that the cluster [corrects](search-22-disputed-write-times.md). An expiry at that time plus the TTL
 [was tried](../attempts/time-24-future-item-expiry.md), and hides a live item.
 
-## Closed by object TTLs
+## Object TTLs
 
 A new item has an [object TTL](../design/object-ttls.md) and no expiry time, so no client stores a disputed time. The cluster starts the TTL when its clocks agree. A refresh is a commit of `ttls`, conditional on the version of the item.
 Migrated items, and puts before cluster version 8, keep the old form and its remainder. The tests are in `test_langgraph_object_ttls.py`.

@@ -246,3 +246,12 @@ def test_ttl_starts_at_a_time_that_is_sampled_after_the_read(client, namespace, 
     assert not {"sample_time_bounds", "commit"} & set(call_names[:first_index])
     assert call_names[first_index:] == 2 * ["read", "sample_time_bounds", "commit"]
     assert native.sample_time_bounds.call_args_list == 2 * [mock.call(namespace, "user.")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TIME-24: the start is unknown")
+def test_item_that_was_put_under_disputed_clocks_expires_in_time(client, namespace, monkeypatch):
+    store = TiermemStore(client, namespace=namespace)
+    replace_cluster_time(monkeypatch, time.time, 86_400)
+    store.put(("user",), "key", {}, ttl=60)
+    replace_cluster_time(monkeypatch, lambda: time.time() + 7200)
+    assert store.get(("user",), "key", refresh_ttl=False) is None

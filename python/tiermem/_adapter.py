@@ -193,8 +193,10 @@ class _ImportingClient:
     def commit(self, address: Any, request: Any) -> Any:
         return self._client.commit(address, request | self._age)
 
-    def read(self, address: Any, objects: Any, ranges: Any, traces: Any, touch: bool) -> Any:
-        return self._client.read(address, objects, ranges, traces, False)
+    def read(
+        self, address: Any, objects: Any, ranges: Any, traces: Any, touch: bool, *others: Any
+    ) -> Any:
+        return self._client.read(address, objects, ranges, traces, False, *others)
 
 
 def preserve_age(group: GroupBase, **age_seconds: float) -> GroupBase:
