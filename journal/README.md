@@ -74,6 +74,8 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The schema of a shard](design/shard-schema.md)
 - [Compression](design/compression.md)
 - [Search](design/search.md)
+- [Searches of many small groups](design/search-many-groups.md)
+- [A clustered index, not built](attempts/clustered-index.md)
 - [Index pages that outlive removals](design/search-removed-rows.md)
 - [Scrubbing the index, the Raft log and packs](design/scrub.md)
 - [Density: 50 million entries on a node](design/density.md)

@@ -1,6 +1,6 @@
 # SEARCH-38: shared steps for small groups did not end the timeouts
 
-Open. The change was built and measured, but not merged. The script is `search/throttle_times_out_namespace_search`; the [report](../bugs/tester-9-core.md) has the cause.
+[Fixed later](../bugs/search-38-search-46.md). This change was built and measured, but not merged. The script is `search/throttle_times_out_namespace_search`; the [report](../bugs/tester-9-core.md) has the cause.
 
 **Attempt.** Each search had a queue for the jobs of groups with at most 32 documents and 16 KiB of search fields: the layout, the list of documents and the page. A step ran queued jobs for up to 2 ms.
 One variant had four such steps at a time. The other began with one, and added one whenever a step left jobs in the queue. A simulated search of 200 groups took under 200 steps in place of 601.

@@ -13,4 +13,7 @@ An erasure pass has the pages replaced that have a removal from before the lates
 A step of a search reads at most 48 MiB, where the attributes count once for each condition of the filter. A search that needs the archive moves all its memory to `archive_search_memory`,
 and touches its groups even if it fails.
 
-A text search of a namespace visits its shards in sequence. `written_after` and `written_before` compare the [agreed time](clocks.md#paused-machines) of the commit.
+Small pages [share their steps and their fetches](../design/search-many-groups.md) across groups. A search in name order lists groups until they have its depth in documents, and four times as many in each further round.
+A job that promotes 1,000 requested payloads also requests a scan of its group, unless the tier is under pressure.
+
+A search of a namespace by vector calls up to 8 shards at a time. One with text or in name order visits them in sequence. `written_after` and `written_before` compare the [agreed time](clocks.md#paused-machines) of the commit.

@@ -111,7 +111,7 @@ impl Promoter {
                         &self.engine.migrator.space.promoting_bytes,
                         job.estimated_bytes,
                     );
-                    admissions.insert(group, (touch_time, reservation));
+                    admissions.insert(group, (touch_time, record.usage.cold_bytes, reservation));
                     jobs.push(job);
                     continue;
                 }
@@ -134,7 +134,13 @@ impl Promoter {
             let admitted: Vec<_> =
                 batch.iter().filter_map(|job| admissions.remove_entry(&job.group)).collect();
             let deferred = self.attempt_runner.run_batch(batch).await.deferred;
-            for (group, (touch_time, _reservation)) in admitted {
+            for (group, (touch_time, cold_bytes, _reservation)) in admitted {
+                // The next job of a group must not wait for the backoff of the placement loop.
+                let record =
+                    self.engine.get_group(&self.engine.shard.take_snapshot().rows, &group)?;
+                if record.is_some_and(|record| (1..cold_bytes).contains(&record.usage.cold_bytes)) {
+                    self.engine.restorations.push(group.clone());
+                }
                 if !deferred.contains(&group) {
                     let touch_time = touch_time.max(self.engine.touches.get_recent_time(&group));
                     self.enqueue_dram_promotion(group, touch_time);

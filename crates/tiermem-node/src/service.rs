@@ -160,6 +160,15 @@ impl NodeService {
         Box::pin(async move { data::search(self.get_node()?, tenant, request, None).await })
     }
 
+    /// The cursors of the later shards of a search of a namespace. A recent split may be missing.
+    pub fn list_search_cursors(
+        &self,
+        tenant: &str,
+        request: &api::SearchRequest,
+    ) -> Result<Vec<String>> {
+        Ok(data::list_shard_cursors(self.get_node()?, tenant, request))
+    }
+
     /// As [`Self::search`], also for a request with `shard` and `text`, which calls the next shard.
     pub fn search_with_sender<'a>(
         &'a self,

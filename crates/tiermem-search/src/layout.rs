@@ -19,6 +19,9 @@ use crate::page::MAX_ROW_COUNT;
 pub const MAX_SOURCE_BYTES: u64 = 4 * MAX_PAYLOAD_BYTES as u64;
 /// Pages in DRAM merge up to this size, which bounds the work of a search after one new document.
 const MAX_MERGED_BYTES: u64 = 512 << 10;
+/// The first layout of a group with at most this many documents is one span, and needs no row. Building its
+/// page again after many removals takes about as long as finding them.
+const MAX_UNLISTED_COUNT: u64 = 16;
 
 /// The documents of one page.
 #[derive(Clone, Debug)]
@@ -32,7 +35,7 @@ pub struct PageSpan {
     pub document_count: usize,
     /// The removed documents that the page may have, in ascending order.
     pub removed: Vec<Slot>,
-    /// The documents of `slots` when `id` was allocated, unless that was for a stored page.
+    /// The documents of `slots` when `id` was allocated, if they were listed then.
     initial_slots: Option<Arc<Vec<Slot>>>,
     /// The payload that stores the page.
     pub stored_slot: Option<Slot>,
@@ -109,6 +112,25 @@ impl Layout {
         let (state, all_slots) = (record.get_search_state(), record.get_document_slots());
         let empty = Self { end: all_slots.start, ..Self::default() };
         let previous = if self.position.0 == record.created_version { self } else { &empty };
+        let (position, removal_count) = (record.get_search_position(), state.removal_count);
+        let load_bytes = record.get_logical_usage().sum_bytes();
+        if previous.spans.is_empty()
+            && state.paged_count == 0
+            && (1..=MAX_UNLISTED_COUNT).contains(&state.document_count)
+            && record.object_count == state.document_count
+            && load_bytes <= MAX_MERGED_BYTES
+        {
+            let span = PageSpan {
+                id: allocate_id(),
+                slots: all_slots.clone(),
+                document_count: state.document_count as usize,
+                removed: Vec::new(),
+                initial_slots: None,
+                stored_slot: None,
+                load_bytes,
+            };
+            return Ok(Self { spans: vec![span], position, removal_count, end: all_slots.end });
+        }
         let stored = list_stored_pages(index, group, record)?;
         let ids = BTreeMap::from_iter(previous.spans.iter().map(|s| (s.stored_slot, s.id)));
         let create_span = |page: &StoredPage| {
@@ -153,7 +175,6 @@ impl Layout {
         }
         spans.sort_unstable_by_key(|span| span.slots.start);
         merge_last_spans(&mut spans, &allocate_id);
-        let (position, removal_count) = (record.get_search_position(), state.removal_count);
         Ok(Self { spans, position, removal_count, end: all_slots.end })
     }
 }

@@ -93,6 +93,11 @@ impl Query {
         self.terms.is_some()
     }
 
+    /// Whether the hits are the first selected documents in the order of their groups and names.
+    pub fn ranks_by_name(&self) -> bool {
+        self.vector.is_none() && !self.has_text()
+    }
+
     /// The oldest format whose pages give exact results.
     pub fn get_min_page_format(&self) -> PageFormat {
         self.min_page_format

@@ -318,6 +318,11 @@ impl Scan {
         Ok(())
     }
 
+    /// Whether no document of a later group can be a hit.
+    pub fn has_all_names(&self) -> bool {
+        self.query.ranks_by_name() && self.by_name.get_worst().is_some()
+    }
+
     /// After the last page, returns whether all pages must also be passed to [`Self::rescan_pages`].
     pub fn begin_second_pass(&mut self) -> bool {
         if self.phase == ScanPhase::BoundsOnly {

@@ -12,7 +12,7 @@ use tiermem_proto::codec::version::Feature;
 use tiermem_proto::codec::{self, is_default};
 use tiermem_proto::limits::check_limit;
 use tiermem_proto::tags::TAG_PREFIX;
-use tiermem_proto::{Error, GroupKey};
+use tiermem_proto::{Error, GroupKey, KeyRange};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
@@ -261,7 +261,12 @@ pub fn has_other_objects(
 /// The cursor with which a search of the groups with the encoded `prefix` continues in the next
 /// shard; empty if there is none.
 pub fn find_next_shard_cursor(index: &dyn IndexRead, prefix: &[u8]) -> Result<String> {
-    Ok(split::find_next_shard_cursor(&query::get_shard(index)?.range, prefix))
+    Ok(find_cursor_after_range(&query::get_shard(index)?.range, prefix))
+}
+
+/// As [`find_next_shard_cursor`], for the shard with `range`.
+pub fn find_cursor_after_range(range: &KeyRange, prefix: &[u8]) -> String {
+    split::find_next_shard_cursor(range, prefix)
 }
 
 impl Writer<'_> {

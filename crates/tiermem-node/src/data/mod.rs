@@ -26,7 +26,9 @@ pub(crate) use read::read_inline;
 pub use read::read_small;
 pub(crate) use read::read_stream;
 pub use read::search::{PageWriter, SendToShard};
-pub(crate) use read::search::{register_calls as register_search_calls, search};
+pub(crate) use read::search::{
+    list_shard_cursors, register_calls as register_search_calls, search,
+};
 pub use read::unconfirmed::report_term;
 pub use upload::CommitUpload;
 pub(crate) use watch::{read_changes, wait_for_changes};

@@ -5,7 +5,8 @@
 //!
 //! Invariants:
 //! - An evaluation reads the payloads that are due, and one further row at the cursor and at each end
-//!   of the due-time index. Only a change of the rules, a prefetch or a repair scans a whole group.
+//!   of the due-time index. Only a change of the rules, a prefetch, a repair or more requests than one
+//!   job takes scans a whole group.
 //! - A promoted payload stays for the residency of its group, so it crosses between NVMe and the
 //!   archive at most twice a day.
 
@@ -23,7 +24,7 @@ pub(crate) use rules::{
 };
 use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_shard::parts::{
-    DUE_IMMEDIATELY, PayloadSchedule, list_due_payloads, list_retained_payloads,
+    DUE_IMMEDIATELY, PartUpdate, PayloadSchedule, list_due_payloads, list_retained_payloads,
     scan_retained_payloads,
 };
 use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Slot, query};
@@ -33,6 +34,7 @@ pub use touches::{needs_payload_touch, plan_payload_touch, plan_prefetch};
 use crate::dram::{self, take_bytes};
 use crate::evaluation::SPACE_CHECK_INTERVAL;
 use crate::job::{Restoration, Selection};
+use crate::space::Pressure;
 use crate::{DemotionCause, History, Job, PACK_BYTES, Policy, Purpose, Reason};
 
 /// The payloads of one job. They fit into one entry, so they change their tier together.
@@ -95,6 +97,7 @@ pub(crate) struct PartPlanner<'a> {
     history: &'a History,
     rules: PartRules<'a>,
     now: AgingTime,
+    pressure: Pressure,
 }
 
 impl<'a> PartPlanner<'a> {
@@ -106,7 +109,7 @@ impl<'a> PartPlanner<'a> {
         context: &crate::Context<'a>,
     ) -> Self {
         let rules = PartRules::new(record, history, context);
-        Self { index, group, record, history, rules, now: context.now }
+        Self { index, group, record, history, rules, now: context.now, pressure: context.pressure }
     }
 
     /// The most urgent job for the parts of a group on NVMe.
@@ -306,7 +309,13 @@ impl<'a> PartPlanner<'a> {
             _ if self.rules.plan_step(payload) == Step::Demote => payload.usage().fresh_bytes,
             _ => 0,
         };
+        // A search requests all documents of a group. One scan promotes them without a round trip to the
+        // archive for each job, but it would also bring back the payloads that eviction has demoted.
+        let requests_restoration = purpose == Purpose::Promotion
+            && rows.len() == JOB_PAYLOAD_COUNT
+            && self.pressure < Pressure::Elevated;
         Job {
+            part_update: PartUpdate { requests_restoration, ..PartUpdate::default() },
             estimated_bytes: rows.iter().map(count_copied_bytes).sum(),
             upload_until: (purpose == Purpose::Demotion).then_some(AgingTime::NEVER),
             selection: Some(Selection {

@@ -63,6 +63,7 @@ impl DataService {
         let Some(request) = namespace_request.filter(|_| response.shard.is_some()) else {
             return Ok(response);
         };
+        let cursors = self.service.list_search_cursors(self.principal.get_tenant(), &request)?;
         let send = |request| self.clone().send_to_shard(options, request);
         let flow = FlowId::of_tenant(self.principal.get_tenant());
         let mut memory =
@@ -76,7 +77,7 @@ impl DataService {
                 false => Ok(()),
             }
         };
-        let result = Box::pin(search_shards(&request, false, send, reserve_bytes)).await;
+        let result = Box::pin(search_shards(&request, &cursors, false, send, reserve_bytes)).await;
         match result {
             // The shards send the fields and the data of all their candidates, of which only few may be hits.
             Err(error) if is_memory_full || error.kind() == ErrorKind::LimitExceeded => {
@@ -84,7 +85,8 @@ impl DataService {
                 let reserve_bytes = |bytes| memory.reserve_below_hard_limit(bytes);
                 let key_request = api::SearchRequest { metadata_only: true, ..request.clone() };
                 let mut response =
-                    Box::pin(search_shards(&key_request, true, send, reserve_bytes)).await?;
+                    Box::pin(search_shards(&key_request, &cursors, true, send, reserve_bytes))
+                        .await?;
                 Box::pin(self.read_hits(options, &request, &mut response, &mut memory)).await?;
                 Ok(response)
             }

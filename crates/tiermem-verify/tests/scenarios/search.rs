@@ -1,5 +1,6 @@
 //! Searches beside the writes, migrations, backups and erasure of their index pages.
 
+mod many_groups;
 mod removed_rows;
 mod resources;
 mod stored_pages;

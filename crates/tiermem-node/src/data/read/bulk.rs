@@ -45,7 +45,7 @@ fn compute_slice_cost(slice: &Slice) -> u32 {
     slice.payload.get_logical_size().max(min_cost)
 }
 
-fn compute_cost(slices: &[Slice]) -> u64 {
+pub(super) fn compute_cost(slices: &[Slice]) -> u64 {
     slices.iter().map(|slice| u64::from(compute_slice_cost(slice))).sum()
 }
 

@@ -218,6 +218,22 @@ fn second_pass_runs_without_memory_for_large_batches() -> Result<()> {
     })
 }
 
+/// SEARCH-46.
+#[test]
+fn second_pass_fetches_archived_candidates_in_large_batches_without_a_buffer() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let saturate_buffers = async || {
+            let service = scenario.get_service(scenario.find_leader()?)?;
+            Ok(service.get_admission()?.force_admit(Resource::StreamBuffers, FlowId::NODE, 1 << 30))
+        };
+        let read_count =
+            count_admissions_of_second_pass(scenario, Resource::ArchiveReads, saturate_buffers)
+                .await?;
+        ensure!(read_count < 12, "read_count={read_count}");
+        Ok(())
+    })
+}
+
 /// SEARCH-45. Without its holder, warm data is read from the archive.
 #[test]
 fn second_pass_fetches_warm_candidates_in_large_batches() -> Result<()> {

@@ -14,28 +14,23 @@ use tiermem_holder::is_only_in_archive;
 use tiermem_migration::Leadership;
 use tiermem_proto::{AgingTime, PayloadId, Result};
 use tiermem_replica::AttachedCopies;
-use tiermem_search::{
-    GroupScope, Layout, PageBuilder, PageFormat, PageInput, PageSpan, has_documents,
-};
+use tiermem_search::{GroupScope, Layout, PageFormat, PageSpan};
 use tiermem_shard::query::{self, Slice};
 use tiermem_shard::search::scan_documents;
-use tiermem_shard::{DurableTier, GroupRecord, Slot};
+use tiermem_shard::{GroupRecord, Slot};
 use tiermem_storage::index::Keyspace;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use super::super::bulk::{Parts, PlanSource};
 use super::super::inline_source::InlineSource;
-use super::super::{Reader, SMALL_READ_BYTES, measure_payloads, measure_slices, split_windows};
-use super::memory::SearchMemory;
-use super::run_step;
+use super::super::{Reader, SMALL_READ_BYTES, measure_payloads, split_windows};
 
 /// The payload bytes that one fetch holds.
 const FETCH_BYTES: u64 = 8 << 20;
 /// The charge for a cache, and for each of its spans.
 const CACHE_BYTES: u64 = 3 << 10;
 const SPAN_BYTES: u64 = 256;
-/// The memory of the payload row of a document, and of its row in a page.
-const DOCUMENT_BYTES: u64 = 512;
 
 /// The page writer skips documents in the archive. The searches of an unchanged group therefore
 /// schedule it again, once in this period.
@@ -79,17 +74,6 @@ impl GroupCache {
         reader.node.store.dram.get_attachment(&reader.group)?.downcast().ok()
     }
 
-    async fn lock_page(&self, id: PayloadId) -> tokio::sync::OwnedMutexGuard<()> {
-        let lock = {
-            let mut locks = self.load_locks.lock();
-            locks.retain(|_, lock| lock.strong_count() > 0);
-            let lock = locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
-            locks.insert(id, Arc::downgrade(&lock));
-            lock
-        };
-        lock.lock_owned().await
-    }
-
     /// The time with which `reader` may add to DRAM. After an erasure, it must not bring data back.
     fn get_insertion_time(self: &Arc<Self>, reader: &Reader) -> Option<AgingTime> {
         reader
@@ -125,33 +109,37 @@ pub(super) struct SearchedGroup {
     pub reader: Reader,
     pub rows: Keyspace,
     pub record: GroupRecord,
+    pub scope: Arc<GroupScope>,
     layout: Arc<Layout>,
     cache: Arc<GroupCache>,
-    min_page_format: PageFormat,
+    pub min_page_format: PageFormat,
     /// Those of the shard at about the time of `rows`.
     pub attached_copies: Arc<AttachedCopies>,
 }
 
-impl SearchedGroup {
-    /// The memory for building the page of `span`: its documents, and the page.
-    pub fn estimate_build_bytes(&self, span: &PageSpan) -> u64 {
-        let group_bytes = self.record.get_logical_usage().sum_bytes();
-        2 * span.estimate_source_bytes().min(group_bytes)
-            + DOCUMENT_BYTES * span.document_count as u64
-    }
+/// One snapshot of a group, whose layout may still have to be computed.
+pub(super) struct OpenedGroup {
+    reader: Reader,
+    rows: Keyspace,
+    record: GroupRecord,
+    cache: Arc<GroupCache>,
+    layout: Arc<Layout>,
+    /// Held while `layout` is older than `record`.
+    outdated_layout: Option<OwnedMutexGuard<Arc<Layout>>>,
+}
 
+impl OpenedGroup {
     /// `record` is from the confirmed snapshot `rows`. If another search has seen a later state, this
-    /// one takes a new snapshot, and returns `None` if that lacks the group.
+    /// one takes a new snapshot, and returns `None` if that lacks the group. A caller that keeps several
+    /// outdated groups must open them in key order.
     pub async fn open(
         reader: Reader,
         mut rows: Keyspace,
         mut record: GroupRecord,
-        attached_copies: Arc<AttachedCopies>,
-        min_page_format: PageFormat,
     ) -> Result<Option<Self>> {
         let (Reader { node, shard, group, .. }, cache) =
             (&reader, GroupCache::find_or_create(&reader));
-        let mut latest = cache.layout.clone().lock_owned().await;
+        let latest = cache.layout.clone().lock_owned().await;
         if latest.position > record.get_search_position() {
             rows = shard.take_owning_snapshot(group.as_bytes()).await?.rows;
             let Some(current) = node.member.check_index(query::get_group(&rows, group))? else {
@@ -159,172 +147,127 @@ impl SearchedGroup {
             };
             record = current;
         }
-        let layout = if latest.position == record.get_search_position() {
-            let mut schedule_time = cache.schedule_time.lock();
-            if schedule_time.elapsed() >= SCHEDULE_INTERVAL {
-                *schedule_time = Instant::now();
-                node.page_writer.schedule_group(node, group, &record);
-            }
-            latest.clone()
-        } else {
+        let is_outdated = latest.position != record.get_search_position();
+        let mut schedule_time = cache.schedule_time.lock();
+        if is_outdated || schedule_time.elapsed() >= SCHEDULE_INTERVAL {
+            *schedule_time = Instant::now();
             node.page_writer.schedule_group(node, group, &record);
-            let (cache, state) = (cache.clone(), (reader.clone(), rows.clone(), record.clone()));
-            let update = move || cache.update_layout(&mut latest, (&state.0, &state.1, &state.2));
-            run_step(node, reader.flow, update).await?
-        };
-        Ok(Some(Self { reader, rows, record, layout, cache, min_page_format, attached_copies }))
+        }
+        drop(schedule_time);
+        let (layout, outdated_layout) = (latest.clone(), is_outdated.then_some(latest));
+        Ok(Some(Self { reader, rows, record, cache, layout, outdated_layout }))
     }
 
-    pub fn create_scope(&self, index: usize) -> Arc<GroupScope> {
-        let record_with_deletions =
-            (!self.record.range_deletions.is_empty()).then(|| self.record.clone());
-        Arc::new(GroupScope {
+    pub fn is_outdated(&self) -> bool {
+        self.outdated_layout.is_some()
+    }
+
+    /// Computes the layout, if it is outdated. It reads rows, so it must run in a step.
+    pub fn update_layout(mut self) -> Result<Self> {
+        if let Some(mut latest) = self.outdated_layout.take() {
+            let state = (&self.reader, &self.rows, &self.record);
+            self.layout = self.cache.update_layout(&mut latest, state)?;
+        }
+        Ok(self)
+    }
+
+    /// `index` is the position of the group in its search. The layout must be current.
+    pub fn into_searched_group(
+        self,
+        index: usize,
+        min_page_format: PageFormat,
+        attached_copies: Arc<AttachedCopies>,
+    ) -> SearchedGroup {
+        assert!(!self.is_outdated(), "the layout precedes the snapshot");
+        let Self { reader, rows, record, cache, layout, .. } = self;
+        let scope = Arc::new(GroupScope {
             index,
-            key: self.reader.group.clone(),
-            record_with_deletions,
-            write_time_ranges: self.record.get_search_state().write_time_ranges.clone(),
-        })
+            key: reader.group.clone(),
+            record_with_deletions: (!record.range_deletions.is_empty()).then(|| record.clone()),
+            write_time_ranges: record.get_search_state().write_time_ranges.clone(),
+        });
+        SearchedGroup {
+            reader,
+            rows,
+            record,
+            scope,
+            layout,
+            cache,
+            min_page_format,
+            attached_copies,
+        }
     }
+}
 
+impl SearchedGroup {
     pub fn get_spans(&self) -> &[PageSpan] {
         &self.layout.spans
     }
 
-    fn is_page_usable(&self, data: &[u8], span: &PageSpan) -> bool {
-        has_documents(data, span) && PageFormat::decode(data) >= Some(self.min_page_format)
-    }
-
-    pub fn get_cached_page(&self, scope: &Arc<GroupScope>, span: &PageSpan) -> Option<PageInput> {
-        let Reader { node, group, touch_time, .. } = &self.reader;
-        let data = node.store.dram.get(group, &[span.id], *touch_time).pop()??;
-        self.is_page_usable(&data, span)
-            .then(|| PageInput::new(scope.clone(), data, span.removed.clone()))
-    }
-
-    /// Returns `None` if the stored page of `span` cannot be used, or is on a slower tier than its documents.
-    pub async fn load_stored_page(
-        &self,
-        scope: &Arc<GroupScope>,
-        span: &PageSpan,
-        memory: &SearchMemory<'_>,
-    ) -> Result<Option<PageInput>> {
-        let (Reader { node, flow, .. }, source) = (&self.reader, self.create_page_source());
-        let slice = span.stored_slot.map(|slot| source.select_payload(&self.rows, slot));
-        let Some(slice) = slice.transpose()?.flatten() else { return Ok(None) };
-        if is_only_in_archive(&slice.payload) {
-            let (reader, rows, slots) = (source.clone(), self.rows.clone(), span.slots.clone());
-            if !run_step(node, *flow, move || reader.has_cold_document(&rows, slots)).await? {
-                return Ok(None);
-            }
-        }
-        // It precedes the lock, whose holder may be waiting for the archive.
-        memory.prepare_fetch([&slice]).await?;
-        let _lock = self.cache.lock_page(span.id).await;
-        if let Some(page) = self.get_cached_page(scope, span) {
-            return Ok(Some(page));
-        }
-        // The fetch reports damaged copies, and repair drops a page that has no other.
-        let (slot, is_archived) = (slice.slot, is_only_in_archive(&slice.payload));
-        let parts = source.fetch_slices(&self.rows, &self.record, vec![slice]).await;
-        let Some(data) = parts.ok().flatten().and_then(|mut parts| parts.pop()) else {
-            return Ok(None);
+    /// Concurrent searches load a page once. A caller that keeps several locks takes them in the order of
+    /// their IDs.
+    pub async fn lock_page(&self, id: PayloadId) -> OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.cache.load_locks.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(id, Arc::downgrade(&lock));
+            lock
         };
-        let is_archived = is_archived || self.record.placement.tier == DurableTier::Archive;
-        // Format 4 serves nearly all searches, so only one that it cannot serve replaces it.
-        let required_format =
-            self.min_page_format.clamp(PageFormat::V4, source.select_page_format());
-        let is_outdated = PageFormat::decode(&data) < Some(required_format);
-        if !has_documents(&data, span) || is_outdated && !is_archived {
-            node.page_writer.replace_page(&source, slot);
-        } else if is_outdated && !self.is_page_usable(&data, span) {
-            node.page_writer.schedule_archived_page(&source, slot);
+        lock.lock_owned().await
+    }
+
+    /// Adds `data` to DRAM as the page `id`, if the search is a touch.
+    pub fn cache_page(&self, id: PayloadId, data: &Bytes) {
+        let Reader { node, group, .. } = &self.reader;
+        if let Some(time) = self.cache.get_insertion_time(&self.reader) {
+            // DRAM may have a page with outdated terms.
+            node.store.dram.remove_payloads(group, &[id]);
+            node.store.dram.insert(group, vec![(id, data.clone())], time);
         }
-        if !self.is_page_usable(&data, span) {
-            return Ok(None);
-        }
-        self.cache_page(scope, span, move || Ok(data)).await.map(Some)
     }
 
-    /// Builds the page of `span` from its documents. Returns `None` if one has been collected.
-    pub async fn build_cached_page(
-        &self,
-        scope: &Arc<GroupScope>,
-        span: &PageSpan,
-        memory: &SearchMemory<'_>,
-    ) -> Result<Option<PageInput>> {
-        let (Reader { node, flow, .. }, source) = (&self.reader, self.create_page_source());
-        let (reader, rows, slots) = (source.clone(), self.rows.clone(), span.slots.clone());
-        let mut slices = run_step(node, *flow, move || reader.list_documents(&rows, slots)).await?;
-        slices.iter_mut().for_each(|slice| self.attached_copies.add_location(&mut slice.payload));
-        let estimated_bytes = span.estimate_source_bytes();
-        memory.grow_buffer(measure_slices(&slices).saturating_sub(estimated_bytes)).await?;
-        memory.prepare_fetch(&slices).await?;
-        let lock = self.cache.lock_page(span.id).await;
-        if let Some(page) = self.get_cached_page(scope, span) {
-            return Ok(Some(page));
-        }
-        let Some(documents) = source.fetch_documents(&self.rows, &self.record, slices).await?
-        else {
-            return Ok(None);
-        };
-        let build = move || Ok(PageBuilder::new(&documents, PageFormat::V5)?.build());
-        let page = self.cache_page(scope, span, build).await?;
-        drop(lock);
-        memory.grow_buffer((page.data.len() as u64).saturating_sub(estimated_bytes)).await?;
-        Ok(Some(page))
-    }
-
-    /// Neither a stored page nor its documents enter DRAM under their own IDs.
-    fn create_page_source(&self) -> Reader {
-        Reader { touch_time: None, ..self.reader.clone() }
-    }
-
-    /// Runs `create_data` in a step, and adds its result to DRAM as the page of `span`.
-    async fn cache_page(
-        &self,
-        scope: &Arc<GroupScope>,
-        span: &PageSpan,
-        create_data: impl FnOnce() -> Result<Bytes> + Send + 'static,
-    ) -> Result<PageInput> {
-        let (cache, reader, id) = (self.cache.clone(), self.reader.clone(), span.id);
-        let step = move || {
-            let data = create_data()?;
-            if let Some(time) = cache.get_insertion_time(&reader) {
-                // DRAM may have a page with outdated terms.
-                reader.node.store.dram.remove_payloads(&reader.group, &[id]);
-                reader.node.store.dram.insert(&reader.group, vec![(id, data.clone())], time);
-            }
-            Ok(data)
-        };
-        let data = run_step(&self.reader.node, self.reader.flow, step).await?;
-        Ok(PageInput::new(scope.clone(), data, span.removed.clone()))
-    }
-
-    /// Touches the group, and from time to time all its documents and pages, since the search could
-    /// have returned any of them.
-    pub fn record_touch(&self) {
-        let Some(time) = self.reader.touch_time else { return };
-        self.reader.record_touch(&self.record, &[]);
-        let node = &self.reader.node;
+    /// Whether this search has to touch all documents, which no other then does until it has finished.
+    fn begin_document_touch(&self, time: AgingTime, interval: Duration) -> bool {
         let mut touch_time = self.cache.touch_time.lock();
-        let interval = node.member.policy.get_config().policy.hot_window;
-        if touch_time.is_some_and(|previous| {
-            previous == AgingTime::NEVER || time.duration_since(previous) < interval
-        }) {
-            return;
+        let is_due = touch_time.is_none_or(|previous| {
+            previous != AgingTime::NEVER && time.duration_since(previous) >= interval
+        });
+        if is_due {
+            *touch_time = Some(AgingTime::NEVER);
         }
-        *touch_time = Some(AgingTime::NEVER);
-        let (reader, layout, cache) =
-            (self.reader.clone(), self.layout.clone(), self.cache.clone());
-        node.member.tasks.spawn_background(async move {
+        is_due
+    }
+}
+
+/// Touches `groups`, and from time to time all their documents and pages, since the search could have
+/// returned any of them.
+pub(super) fn record_touches(groups: &[Arc<SearchedGroup>]) {
+    let Some(Reader { node, touch_time: Some(time), .. }) = groups.first().map(|g| &g.reader)
+    else {
+        return;
+    };
+    let (time, interval) = (*time, node.member.policy.get_config().policy.hot_window);
+    let mut due_groups = Vec::new();
+    for group in groups {
+        group.reader.record_touch(&group.record, &[]);
+        if group.begin_document_touch(time, interval) {
+            due_groups.push((group.reader.clone(), group.layout.clone(), group.cache.clone()));
+        }
+    }
+    if due_groups.is_empty() {
+        return;
+    }
+    node.member.tasks.spawn_background(async move {
+        for (reader, layout, cache) in due_groups {
             for span in &layout.spans {
                 // After an error, the next touch repeats the work.
                 let _ = reader.touch_span(span);
                 tokio::task::yield_now().await;
             }
             *cache.touch_time.lock() = Some(time);
-        });
-    }
+        }
+    });
 }
 
 impl Reader {
@@ -332,7 +275,7 @@ impl Reader {
         self.node.member.check_index(scan_documents(rows, &self.group, slots).collect())
     }
 
-    fn has_cold_document(&self, rows: &Keyspace, slots: Range<Slot>) -> Result<bool> {
+    pub(super) fn has_cold_document(&self, rows: &Keyspace, slots: Range<Slot>) -> Result<bool> {
         let mut documents = scan_documents(rows, &self.group, slots);
         let first =
             documents.find(|row| !matches!(row, Ok(slice) if !is_only_in_archive(&slice.payload)));

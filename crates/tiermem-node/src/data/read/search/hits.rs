@@ -1,6 +1,7 @@
 //! Fetches the full vectors of candidates, and the objects of hits.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::SMALL_CALL_BYTES;
@@ -59,15 +60,16 @@ impl SearchedGroup {
     }
 }
 
-/// Selects the search fields of `keys`, in batches whose payloads have at most `batch_bytes`.
+/// Selects the search fields of `keys`, in batches for which `measure` sums to at most `batch_bytes`.
 pub(super) fn select_candidates(
-    groups: &[SearchedGroup],
+    groups: &[Arc<SearchedGroup>],
     keys: Vec<DocumentKey>,
     batch_bytes: u64,
+    measure: fn(&Slice) -> u32,
 ) -> Result<Vec<Vec<(Slice, DocumentKey)>>> {
     let select = |key: DocumentKey| Ok((groups[key.group_index].select_document(&key)?, key));
     let candidates = keys.into_iter().map(select).collect::<Result<_>>()?;
-    Ok(split_by_size(candidates, batch_bytes, |(slice, _)| slice.payload.get_logical_size()))
+    Ok(split_by_size(candidates, batch_bytes, |(slice, _)| measure(slice)))
 }
 
 /// The objects of the hits of one group.
@@ -80,7 +82,7 @@ struct GroupResponse {
 
 /// Fetches `slices`, each with the index of its group, and returns their bytes in the same order.
 async fn fetch_from_groups(
-    groups: &[SearchedGroup],
+    groups: &[Arc<SearchedGroup>],
     slices: Vec<(usize, Slice)>,
     memory: &SearchMemory<'_>,
 ) -> Result<Parts> {
@@ -92,7 +94,7 @@ async fn fetch_from_groups(
         by_group.entry(group_index).or_default().extend([(part_index, slice)]);
     }
     let fetch = |(group_index, (part_indexes, slices)): (usize, (Vec<usize>, _))| async move {
-        let SearchedGroup { reader, rows, record, .. } = &groups[group_index];
+        let SearchedGroup { reader, rows, record, .. } = &*groups[group_index];
         Result::<_>::Ok((part_indexes, reader.fetch_slices(rows, record, slices).await?))
     };
     let mut fetches = stream::iter(by_group).map(fetch).buffered(CONCURRENCY);
@@ -119,7 +121,7 @@ impl Search<'_> {
     /// Returns `None` if a document of `batch` has been collected.
     pub(super) async fn rescore_batch(
         &self,
-        groups: &[SearchedGroup],
+        groups: &[Arc<SearchedGroup>],
         mut scan: Scan,
         batch: Vec<(Slice, DocumentKey)>,
     ) -> Result<Option<Scan>> {
@@ -138,12 +140,13 @@ impl Search<'_> {
 
     pub(super) async fn rescore_candidates(
         &self,
-        groups: &[SearchedGroup],
+        groups: &[Arc<SearchedGroup>],
         mut scan: Scan,
     ) -> Result<Option<Scan>> {
         let mut keys = scan.take_candidates();
         while !keys.is_empty() {
-            for batch in select_candidates(groups, keys, BATCH_BYTES)? {
+            let measure = |slice: &Slice| slice.payload.get_logical_size();
+            for batch in select_candidates(groups, keys, BATCH_BYTES, measure)? {
                 self.memory
                     .reserve_buffer(measure_payloads(batch.iter().map(|(slice, _)| slice)))
                     .await?;
@@ -164,7 +167,7 @@ impl Search<'_> {
 
     pub(super) async fn fetch_hits(
         &self,
-        groups: &[SearchedGroup],
+        groups: &[Arc<SearchedGroup>],
         ranked: Vec<Ranked<DocumentKey>>,
     ) -> Result<Option<Vec<api::SearchHit>>> {
         if self.is_keys_only() {
@@ -252,7 +255,7 @@ impl Search<'_> {
 }
 
 /// Creates a hit for `ShardSearch::keys_only`.
-fn create_key_hit(groups: &[SearchedGroup], ranked: Ranked<DocumentKey>) -> api::SearchHit {
+fn create_key_hit(groups: &[Arc<SearchedGroup>], ranked: Ranked<DocumentKey>) -> api::SearchHit {
     let Ranked { item: DocumentKey { group_index, name, slot }, score, vector_score, text_score } =
         ranked;
     let [_, _, group] = groups[group_index].reader.group.decode_names();

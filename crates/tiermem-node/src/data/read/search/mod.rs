@@ -4,11 +4,14 @@
 mod fields;
 mod group;
 mod hits;
+mod listing;
 mod memory;
+mod page_loads;
 mod page_replacement;
 mod page_scan;
 mod page_writer;
 mod second_pass;
+mod shared_fetch;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -17,30 +20,37 @@ use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::{FlowId, Resource, SEARCH_STEP_COST};
 use tiermem_proto::search_limits::encode_search_start;
-use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api};
+use tiermem_proto::{Error, ErrorKind, Result, api};
 use tiermem_replica::{AttachedCopies, Shard};
 use tiermem_search::{
     BASE_CANDIDATE_BYTES, Query, Scan, check_response_size, count_terms, create_term_mismatch_error,
 };
-use tiermem_shard::search::{find_next_shard_cursor, has_other_objects};
-use tiermem_shard::{GroupRecord, query};
+use tiermem_shard::GroupRecord;
+use tiermem_shard::search::find_next_shard_cursor;
 use tiermem_storage::index::Keyspace;
+use tiermem_transport::split_by_size;
 use tokio::sync::oneshot;
 
 pub(in crate::data) use self::fields::{assign_write_times, encode_search_fields};
-use self::group::SearchedGroup;
+use self::group::{SearchedGroup, record_touches};
+use self::listing::encode_prefix;
+pub(crate) use self::listing::list_shard_cursors;
 use self::memory::SearchMemory;
 pub(crate) use self::page_replacement::register_calls;
 use self::page_scan::PageVisitor;
 pub use self::page_writer::PageWriter;
-use super::{MAX_RESTARTS, Reader, create_overwritten_error};
+use super::{MAX_RESTARTS, create_overwritten_error};
 use crate::data::subtask::Subtask;
 use crate::node::Node;
 
-/// The groups that a search opens at a time, and the pages that it loads.
+/// The steps and the fetches that a search runs at a time.
 const CONCURRENCY: usize = 48;
-/// The group rows that are read without yielding.
-const LISTING_LENGTH: usize = 256;
+/// The index rows that one step reads for several groups or pages. That takes a few milliseconds.
+const STEP_ROW_COUNT: u64 = 4096;
+/// Finding the first row of a group takes about as long as reading this many rows.
+const SEEK_ROW_COUNT: u64 = 8;
+/// Each round of a search in name order lists this many times the documents of the previous one.
+const LISTING_GROWTH: u64 = 4;
 /// The memory of one document in a ranking, with its candidates.
 const RANKED_DOCUMENT_BYTES: u64 = 1 << 10;
 /// A search up to this depth reserves its rankings without counting the documents of its groups.
@@ -49,8 +59,6 @@ const MAX_UNCOUNTED_DEPTH: u64 = 1024;
 const MAX_DIRECT_QUERY_BYTES: usize = 4 << 10;
 /// The memory of a compiled filter for each byte of its JSON. A list of short values takes the most.
 const FILTER_MEMORY_FACTOR: u64 = 16;
-/// The memory of one open group without its key, with its cache and one span.
-const OPEN_GROUP_BYTES: u64 = 2 << 10;
 /// The first attempt of a search keeps the locations of at most this many attached payloads.
 const MAX_INITIAL_ATTACHMENT_COUNT: usize = 256;
 
@@ -72,6 +80,11 @@ async fn run_step<T: Send + 'static>(
         work()
     };
     node.member.tasks.run_computation(work).await?
+}
+
+/// The share of a step that a scan of `document_count` documents takes, in rows.
+fn estimate_scan_rows(document_count: u64) -> u32 {
+    (SEEK_ROW_COUNT + document_count).min(STEP_ROW_COUNT) as u32
 }
 
 /// The part of a search that one shard serves.
@@ -143,7 +156,9 @@ impl Search<'_> {
     async fn estimate_ranked_count(&self, key: &[u8]) -> Result<u64> {
         self.memory.begin_attempt(0).await?;
         let rows = self.shard.take_owning_snapshot(key).await?.rows;
-        let groups = self.list_groups(&rows, &mut Vec::new()).await?;
+        let groups = self
+            .list_groups(&rows, &mut self.begin_listing(), self.query.get_depth() as u64)
+            .await?;
         self.memory.release_permits().await;
         Ok(self.count_ranked_documents(groups.iter().map(|(_, record)| record)))
     }
@@ -167,8 +182,9 @@ impl Search<'_> {
         let Self { node, request, query, .. } = self;
         let mut response = api::SearchResponse::default();
         if request.group.is_none() {
-            let cursor =
-                node.member.check_index(find_next_shard_cursor(rows, &self.encode_prefix()))?;
+            let cursor = node
+                .member
+                .check_index(find_next_shard_cursor(rows, &encode_prefix(self.tenant, request)))?;
             response.shard =
                 (request.shard.is_some() || !cursor.is_empty()).then_some(api::ShardSearch {
                     cursor,
@@ -179,27 +195,38 @@ impl Search<'_> {
                 return Ok(Some(response));
             }
         }
-        let records = self.list_groups(rows, &mut response.partial_groups).await?;
-        let groups = self.open_groups(rows, records, attached_copies).await?;
-        let ranked_count = self.count_ranked_documents(groups.iter().map(|group| &group.record));
-        let added_count = ranked_count.saturating_sub(self.reserved_depth);
-        self.memory.retain_bytes(added_count * RANKED_DOCUMENT_BYTES).await?;
-        let _touch_guard = self.touch_after_archive_wait(&groups);
-        let mut statistics = (request.shard.as_ref())
-            .and_then(|shard| shard.statistics.clone())
-            .unwrap_or_else(|| query.create_statistics());
-        if query.has_text() {
-            let visitor = PageVisitor::<(Arc<Query>, _)> {
-                visit: |(query, sums), pages| count_terms(query, pages, sums),
-                uses_filter: false,
+        let (mut listing, mut groups, mut touch_guards) =
+            (self.begin_listing(), Vec::new(), Vec::new());
+        let (mut earlier_scan, mut reserved_depth) = (None, self.reserved_depth);
+        // A search in name order needs only the first groups. Any other has a single round.
+        let mut min_count = if query.ranks_by_name() { query.get_depth() as u64 } else { u64::MAX };
+        let scan = loop {
+            let records = self.list_groups(rows, &mut listing, min_count).await?;
+            let start = groups.len();
+            groups.extend(self.open_groups(rows, records, start, &attached_copies).await?);
+            let ranked_count =
+                self.count_ranked_documents(groups.iter().map(|group| &group.record));
+            let added_count = ranked_count.saturating_sub(reserved_depth);
+            self.memory.retain_bytes(added_count * RANKED_DOCUMENT_BYTES).await?;
+            reserved_depth += added_count;
+            let new_groups = &groups[start..];
+            touch_guards.extend(self.touch_after_archive_wait(new_groups));
+            let scan = match earlier_scan.take() {
+                Some(scan) => Some(scan),
+                None => self.create_scan(new_groups, &mut response).await?,
             };
-            let count = self.visit_pages(&groups, (query.clone(), statistics), visitor);
-            let Some((_, sums)) = count.await? else { return Ok(None) };
-            statistics = self.search_later_shards(sums, &mut response).await?;
-        }
-        let scan = Scan::new(query.clone(), &statistics);
-        let visitor = PageVisitor { visit: Scan::add_pages, uses_filter: true };
-        let Some(scan) = self.visit_pages(&groups, scan, visitor).await? else { return Ok(None) };
+            let Some(scan) = scan else { return Ok(None) };
+            let visitor = PageVisitor { visit: Scan::add_pages, uses_filter: true };
+            let Some(scan) = self.visit_pages(new_groups, scan, visitor).await? else {
+                return Ok(None);
+            };
+            if listing.is_complete || scan.has_all_names() {
+                break scan;
+            }
+            (earlier_scan, min_count) = (Some(scan), min_count.saturating_mul(LISTING_GROWTH));
+        };
+        response.partial_groups.splice(..0, listing.partial_groups);
+        let groups = Arc::<[_]>::from(groups);
         let Some(scan) = self.run_second_pass(&groups, scan).await? else { return Ok(None) };
         let Some(scan) = self.rescore_candidates(&groups, scan).await? else { return Ok(None) };
         let ranked = match request.shard {
@@ -207,7 +234,7 @@ impl Search<'_> {
             None => query.select_hits(scan.into_rankings()),
         };
         let Some(hits) = self.fetch_hits(&groups, ranked).await? else { return Ok(None) };
-        groups.iter().for_each(SearchedGroup::record_touch);
+        record_touches(&groups);
         if request.group.is_some() {
             response.version = groups.first().map_or(0, |group| group.record.version);
         }
@@ -220,6 +247,43 @@ impl Search<'_> {
         Ok(Some(response))
     }
 
+    /// With text, `groups` must be all of this shard. Returns `None` as [`Self::visit_pages`] does.
+    async fn create_scan(
+        &self,
+        groups: &[Arc<SearchedGroup>],
+        response: &mut api::SearchResponse,
+    ) -> Result<Option<Scan>> {
+        let Self { request, query, .. } = self;
+        let mut statistics = (request.shard.as_ref())
+            .and_then(|shard| shard.statistics.clone())
+            .unwrap_or_else(|| query.create_statistics());
+        if query.has_text() {
+            let visitor = PageVisitor::<(Arc<Query>, _)> {
+                visit: |(query, sums), pages| count_terms(query, pages, sums),
+                uses_filter: false,
+            };
+            let count = self.visit_pages(groups, (query.clone(), statistics), visitor);
+            let Some((_, sums)) = count.await? else { return Ok(None) };
+            statistics = self.search_later_shards(sums, response).await?;
+        }
+        Ok(Some(Scan::new(query.clone(), &statistics)))
+    }
+
+    /// Applies `work` to all `items`, in concurrent steps that each read about `STEP_ROW_COUNT` rows.
+    async fn map_in_steps<Item: Send + 'static, Output: Send + 'static>(
+        &self,
+        items: Vec<Item>,
+        count_rows: impl Fn(&Item) -> u32,
+        work: fn(Item) -> Result<Output>,
+    ) -> Result<Vec<Output>> {
+        let steps = split_by_size(items, STEP_ROW_COUNT, count_rows).into_iter().map(|items| {
+            run_step(self.node, self.flow, move || {
+                items.into_iter().map(work).collect::<Result<Vec<_>>>()
+            })
+        });
+        stream::iter(Vec::from_iter(steps)).buffered(CONCURRENCY).try_concat().await
+    }
+
     fn is_keys_only(&self) -> bool {
         self.request.shard.as_ref().is_some_and(|shard| shard.keys_only)
     }
@@ -228,17 +292,17 @@ impl Search<'_> {
     /// after a timeout then finds them promoted. An earlier promotion would repeat the GETs of the search.
     fn touch_after_archive_wait(
         &self,
-        groups: &Arc<[SearchedGroup]>,
+        groups: &[Arc<SearchedGroup>],
     ) -> Option<oneshot::Sender<()>> {
         if self.request.no_touch || groups.iter().all(|group| group.record.usage.cold_bytes == 0) {
             return None;
         }
         let (sender, receiver) = oneshot::channel();
-        let (groups, has_waited) = (groups.clone(), self.memory.has_archive_permit.clone());
+        let (groups, has_waited) = (groups.to_vec(), self.memory.has_archive_permit.clone());
         self.node.member.tasks.spawn(async move {
             let _ = receiver.await;
             if has_waited.load(Ordering::Relaxed) {
-                groups.iter().for_each(SearchedGroup::record_touch);
+                record_touches(&groups);
             }
         });
         Some(sender)
@@ -276,80 +340,5 @@ impl Search<'_> {
         let totals = totals
             .ok_or_else(|| Error::internal("the next shard has returned no total statistics"))?;
         self.query.check_totals(&totals, self.request.text()).map(|()| totals)
-    }
-
-    fn encode_prefix(&self) -> Vec<u8> {
-        GroupKey::encode_prefix(self.tenant, &self.request.namespace, &self.request.group_prefix)
-    }
-
-    /// Lists the named group, or the groups of the namespace that have documents.
-    async fn list_groups(
-        &self,
-        rows: &Keyspace,
-        partial_groups: &mut Vec<String>,
-    ) -> Result<Vec<(GroupKey, GroupRecord)>> {
-        let Self { node, tenant, request, .. } = self;
-        let encode_key = |name: &str| GroupKey::new(tenant, &request.namespace, name);
-        let mut add_partial_groups = |groups: &[(GroupKey, GroupRecord)]| {
-            for (group, record) in groups.iter().filter(|_| request.list_partial_groups) {
-                if node.member.check_index(has_other_objects(rows, group, record))? {
-                    let [_, _, name] = group.decode_names();
-                    partial_groups.push(name);
-                }
-            }
-            Result::<()>::Ok(())
-        };
-        if let Some(group) = request.group.as_deref().map(encode_key) {
-            let record = node.member.check_index(query::get_group(rows, &group))?;
-            let groups = Vec::from_iter(record.map(|record| (group, record)));
-            return add_partial_groups(&groups).map(|()| groups);
-        }
-        let mut cursor = request.shard.as_ref().map(|shard| encode_key(&shard.cursor));
-        let (prefix, mut groups) = (self.encode_prefix(), Vec::new());
-        loop {
-            let page =
-                query::list_groups_with_prefix(rows, &prefix, cursor.as_ref(), LISTING_LENGTH);
-            let page = node.member.check_index(page)?;
-            add_partial_groups(&page)?;
-            cursor = page.get(LISTING_LENGTH - 1).map(|(group, _)| group.clone());
-            let mut bytes = 0;
-            for (group, record) in page {
-                if record.get_search_state().document_count > 0 {
-                    bytes += OPEN_GROUP_BYTES + group.as_bytes().len() as u64;
-                    groups.push((group, record));
-                }
-            }
-            self.memory.retain_bytes(bytes).await?;
-            if cursor.is_none() {
-                return Ok(groups);
-            }
-            node.store.admission.check_deadline(Resource::SearchSteps)?;
-            tokio::task::yield_now().await;
-        }
-    }
-
-    async fn open_groups(
-        &self,
-        rows: &Keyspace,
-        records: Vec<(GroupKey, GroupRecord)>,
-        attached_copies: Arc<AttachedCopies>,
-    ) -> Result<Arc<[SearchedGroup]>> {
-        let touch_time = (!self.request.no_touch).then(|| self.node.member.get_access_time());
-        let (node, shard, flow, rows) =
-            (self.node.clone(), self.shard.clone(), self.flow, rows.clone());
-        let min_page_format = self.query.get_min_page_format();
-        let open = move |(group, record)| {
-            let reader =
-                Reader { node: node.clone(), shard: shard.clone(), group, touch_time, flow };
-            SearchedGroup::open(
-                reader,
-                rows.clone(),
-                record,
-                attached_copies.clone(),
-                min_page_format,
-            )
-        };
-        let groups = stream::iter(records).map(open).buffered(CONCURRENCY);
-        Ok(groups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 }

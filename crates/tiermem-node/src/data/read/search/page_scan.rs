@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_proto::Result;
-use tiermem_search::{GroupScope, PageInput, PageSpan, SCAN_STEP_COST};
+use tiermem_search::{PageInput, SCAN_STEP_COST};
 use tiermem_transport::split_by_size;
 
 use super::group::SearchedGroup;
-use super::{CONCURRENCY, Search, run_step};
+use super::page_loads::SearchedPage;
+use super::{Search, run_step};
 
 /// The bytes that a search holds at a time for its pages.
 const WINDOW_BYTES: u64 = 48 << 20;
@@ -25,7 +25,7 @@ impl Search<'_> {
     /// must be built from a document that has been collected.
     pub(super) async fn visit_pages<State: Send + 'static>(
         &self,
-        groups: &[SearchedGroup],
+        groups: &[Arc<SearchedGroup>],
         state: State,
         visitor: PageVisitor<State>,
     ) -> Result<Option<State>> {
@@ -37,58 +37,53 @@ impl Search<'_> {
     /// or if a page must be built from a document that has been collected.
     pub(super) async fn visit_windows<State, Visit: Future<Output = Result<Option<State>>>>(
         &self,
-        groups: &[SearchedGroup],
+        groups: &[Arc<SearchedGroup>],
         mut state: State,
         visit: impl Fn(State, Vec<PageInput>) -> Visit,
     ) -> Result<Option<State>> {
-        let mut spans = Vec::<(Arc<GroupScope>, &PageSpan)>::new();
-        for (group_index, group) in groups.iter().enumerate() {
-            let scope = group.create_scope(group_index);
-            spans.extend(group.get_spans().iter().map(|span| (scope.clone(), span)));
-        }
-        let (mut stored, mut unstored) = (Vec::new(), Vec::new());
-        for window in split_by_size(spans, WINDOW_BYTES, |(_, span)| span.load_bytes as u32) {
-            let mut pages = Vec::new();
-            for (scope, span) in window {
-                match groups[scope.index].get_cached_page(&scope, span) {
-                    Some(page) => pages.push(page),
-                    None if span.stored_slot.is_some() => stored.push((scope, span)),
-                    None => unstored.push((scope, span)),
+        let list_pages = |group: &Arc<SearchedGroup>| {
+            let (group, span_count) = (group.clone(), group.get_spans().len());
+            (0..span_count).map(move |span_index| SearchedPage { group: group.clone(), span_index })
+        };
+        let get_load_bytes = |page: &SearchedPage| page.get_span().load_bytes as u32;
+        let (pages, mut stored, mut unstored) =
+            (Vec::from_iter(groups.iter().flat_map(list_pages)), Vec::new(), Vec::new());
+        for window in split_by_size(pages, WINDOW_BYTES, get_load_bytes) {
+            let mut inputs = Vec::new();
+            for page in window {
+                match page.find_in_dram() {
+                    Some(input) => inputs.push(input),
+                    None if page.get_span().stored_slot.is_some() => stored.push(page),
+                    None => unstored.push(page),
                 }
             }
-            let Some(next) = visit(state, pages).await? else { return Ok(None) };
+            let Some(next) = visit(state, inputs).await? else { return Ok(None) };
             state = next;
         }
-        for window in split_by_size(stored, WINDOW_BYTES, |(_, span)| span.load_bytes as u32) {
-            self.memory
-                .reserve_buffer(window.iter().map(|(_, span)| span.load_bytes).sum())
-                .await?;
-            let loads = Vec::from_iter(window.iter().map(|(scope, span)| {
-                groups[scope.index].load_stored_page(scope, span, &self.memory)
-            }));
-            let pages: Vec<_> = stream::iter(loads).buffered(CONCURRENCY).try_collect().await?;
-            unstored.extend(
-                window
-                    .into_iter()
-                    .zip(&pages)
-                    .filter(|(_, page)| page.is_none())
-                    .map(|(span, _)| span),
-            );
-            let pages = pages.into_iter().flatten().collect();
-            let Some(next) = visit(state, pages).await? else { return Ok(None) };
+        // Segments and packs are filled in the order of the commits, so a window then spans few files.
+        let get_version = |page: &SearchedPage| page.get_span().slots.start.version;
+        stored.sort_by_cached_key(get_version);
+        for window in split_by_size(stored, WINDOW_BYTES, get_load_bytes) {
+            let bytes = window.iter().map(|page| page.get_span().load_bytes).sum();
+            self.memory.reserve_buffer(bytes).await?;
+            let mut inputs = Vec::new();
+            for (page, input) in Box::pin(self.load_stored_pages(window)).await? {
+                match input {
+                    Some(input) => inputs.push(input),
+                    None => unstored.push(page),
+                }
+            }
+            let Some(next) = visit(state, inputs).await? else { return Ok(None) };
             state = next;
         }
-        let estimate_bytes = |(scope, span): &(Arc<GroupScope>, &PageSpan)| {
-            groups[scope.index].estimate_build_bytes(span)
-        };
-        for window in split_by_size(unstored, WINDOW_BYTES, |item| estimate_bytes(item) as u32) {
-            self.memory.reserve_buffer(window.iter().map(estimate_bytes).sum()).await?;
-            let builds = Vec::from_iter(window.iter().map(|(scope, span)| {
-                groups[scope.index].build_cached_page(scope, span, &self.memory)
-            }));
-            let pages: Vec<_> = stream::iter(builds).buffered(CONCURRENCY).try_collect().await?;
-            let Some(pages) = pages.into_iter().collect() else { return Ok(None) };
-            let Some(next) = visit(state, pages).await? else { return Ok(None) };
+        unstored.sort_by_cached_key(get_version);
+        for window in
+            split_by_size(unstored, WINDOW_BYTES, |page| page.estimate_build_bytes() as u32)
+        {
+            let bytes = window.iter().map(SearchedPage::estimate_build_bytes).sum();
+            self.memory.reserve_buffer(bytes).await?;
+            let Some(inputs) = Box::pin(self.build_pages(window)).await? else { return Ok(None) };
+            let Some(next) = visit(state, inputs).await? else { return Ok(None) };
             state = next;
         }
         self.memory.reserve_buffer(0).await?;

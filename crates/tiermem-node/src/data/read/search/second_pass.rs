@@ -2,19 +2,31 @@
 
 use std::sync::Arc;
 
+use tiermem_holder::is_only_in_archive;
 use tiermem_proto::Result;
 use tiermem_search::{PageInput, Scan};
+use tiermem_shard::query::Slice;
 
 use super::group::SearchedGroup;
 use super::hits::{BATCH_BYTES, select_candidates};
 use super::memory::MIN_BUFFER_BYTES;
 use super::{Search, run_step};
 
+/// The memory that a search needs for the candidate `slice`. The admission of a fetch from the archive
+/// bounds its payloads, of which the search keeps at most twice the slice.
+fn measure_held_bytes(slice: &Slice) -> u32 {
+    let payload_bytes = slice.payload.get_logical_size();
+    match is_only_in_archive(&slice.payload) {
+        true => payload_bytes.min(2 * slice.range.len() as u32),
+        false => payload_bytes,
+    }
+}
+
 impl Search<'_> {
     /// Runs the second pass of `scan`, if it needs one. Returns `None` if a document has been collected.
     pub(super) async fn run_second_pass(
         &self,
-        groups: &Arc<[SearchedGroup]>,
+        groups: &Arc<[Arc<SearchedGroup>]>,
         mut scan: Scan,
     ) -> Result<Option<Scan>> {
         if !scan.begin_second_pass() {
@@ -26,7 +38,7 @@ impl Search<'_> {
 
     async fn rescan_window(
         &self,
-        groups: &Arc<[SearchedGroup]>,
+        groups: &Arc<[Arc<SearchedGroup>]>,
         mut scan: Scan,
         window: Vec<PageInput>,
     ) -> Result<Option<Scan>> {
@@ -50,7 +62,7 @@ impl Search<'_> {
     /// minimum buffer of every search needs an optional buffer, for which nothing waits.
     async fn drain_candidates(
         &self,
-        groups: &Arc<[SearchedGroup]>,
+        groups: &Arc<[Arc<SearchedGroup>]>,
         mut scan: Scan,
     ) -> Result<Option<Scan>> {
         // Each batch from the archive takes a slow round trip. Warm data is read there without its holder.
@@ -64,7 +76,7 @@ impl Search<'_> {
             let step_groups = groups.clone();
             let step = move || {
                 let keys = scan.take_candidates();
-                Ok((select_candidates(&step_groups, keys, batch_bytes)?, scan))
+                Ok((select_candidates(&step_groups, keys, batch_bytes, measure_held_bytes)?, scan))
             };
             let batches;
             (batches, scan) = run_step(self.node, self.flow, step).await?;
