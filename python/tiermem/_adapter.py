@@ -120,6 +120,12 @@ class Namespace:
         names = yield from _list_names(listing)
         return [name[len(self.group_prefix) :] for name in names if name != self.group_prefix]
 
+    def list_group_page(self, prefix: str, cursor: str) -> Operation[tuple[list[str], str]]:
+        """Return the next names in ascending order, and a cursor that is empty at the end."""
+        listing = self._client._select_groups(self.name, self.group_prefix + prefix, None, False)
+        names, cursor = yield from run_call(listing(cursor))
+        return [name[len(self.group_prefix) :] for name in names], cursor
+
 
 def _list_names(listing: Callable[[str], _native.Call[_native.NamePage]]) -> Operation[list[str]]:
     names: list[str] = []

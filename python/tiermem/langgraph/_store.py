@@ -39,7 +39,6 @@ from .._adapter import (
     TimeBounds,
     preserve_age,
     select_prefix,
-    split_list,
 )
 from .._arguments import check_integer, convert_put, create_type_error
 from .._client import AsyncClient, Client
@@ -61,6 +60,7 @@ from . import _tags as tags
 from ._filters import matches_condition
 from ._item_upgrade import upgrade_group
 from ._items import StoredItem
+from ._namespaces import NamespaceListing
 from ._search import ItemSearch
 
 _CONCURRENT_GROUP_COUNT = 16
@@ -396,23 +396,22 @@ class TiermemStore(BaseStore):
         conditions = op.match_conditions or ()
         path = next((c.path for c in conditions if c.match_type == "prefix"), ())
         prefix = items.format_group_name(list(itertools.takewhile(lambda p: p != "*", path)))
-        namespace = self._get_prefix_namespace(prefix)
-        group_names = filter(items.is_group_name, (yield from namespace.list_groups(prefix)))
-        candidates = sorted(
-            labels
-            for labels in map(items.parse_labels, group_names)
-            if all(matches_condition(labels, condition) for condition in conditions)
-        )
+        listing = NamespaceListing(self._get_prefix_namespace(prefix), prefix)
         found: dict[tuple[str, ...], None] = {}
 
         def add_if_live(labels: tuple[str, ...]) -> Operation[None]:
             if (yield from self._has_live_item(items.format_group_name(labels))):
                 found[labels[: op.max_depth]] = None
 
-        for batch in split_list(candidates, _CONCURRENT_GROUP_COUNT):
-            if len(found) < end:
-                unknown = [labels for labels in batch if labels[: op.max_depth] not in found]
-                yield from run_concurrently(list(map(add_if_live, unknown)))
+        batch: list[tuple[str, ...]] = []
+        while len(found) < end and (labels := (yield from listing.read_next())):
+            is_match = all(matches_condition(labels, condition) for condition in conditions)
+            if is_match and labels[: op.max_depth] not in found:
+                batch.append(labels)
+            if len(batch) == _CONCURRENT_GROUP_COUNT:
+                yield from run_concurrently(list(map(add_if_live, batch)))
+                batch = []
+        yield from run_concurrently(list(map(add_if_live, batch)))
         return sorted(found)[op.offset : end]
 
     def _has_live_item(self, group_name: str) -> Operation[bool]:
