@@ -78,6 +78,9 @@ pub enum Resource {
     /// The bytes that this node fetches for repairs. A peer call keeps running after its caller has
     /// given up and retried, so only the recipient can bound them.
     RepairMemory,
+    /// The payload bytes of the packs that demotions read back. They take no memory, but their GETs must not
+    /// fill the queues of other background work.
+    ReadBacks,
     /// The bytes that background work has requested from the archive.
     BackgroundArchiveReads,
     /// The running GETs of clients, to all archive services. Each has a connection. The capacity is above
@@ -100,7 +103,7 @@ pub enum Resource {
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 27] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -119,6 +122,7 @@ impl Resource {
         Self::PromotionMemory,
         Self::RebuildMemory,
         Self::RepairMemory,
+        Self::ReadBacks,
         Self::BackgroundArchiveReads,
         Self::ArchiveRequests,
         Self::BackgroundArchiveRequests,
@@ -150,6 +154,7 @@ impl Resource {
             Self::PromotionMemory => "promotion_memory",
             Self::RebuildMemory => "rebuild_memory",
             Self::RepairMemory => "repair_memory",
+            Self::ReadBacks => "read_backs",
             Self::BackgroundArchiveReads => "background_archive_reads",
             Self::ArchiveRequests => "archive_requests",
             Self::BackgroundArchiveRequests => "background_archive_requests",
@@ -284,8 +289,9 @@ impl Resource {
             Self::PromotionMemory | Self::RebuildMemory => Limits::new(64 * MIB),
             Self::RepairMemory => Limits::new(16 * MIB),
             Self::BackgroundArchiveReads => Limits::new(128 * MIB),
-            Self::ArchiveRequests => Limits::new(256),
-            Self::BackgroundArchiveRequests => Limits::new(128),
+            // A pack takes about 0.6 s, so the capacity exceeds the default `scheduler.rate`.
+            Self::ReadBacks => Limits::new(160 * MIB),
+            Self::ArchiveRequests | Self::BackgroundArchiveRequests => Limits::new(256),
         }
     }
 }

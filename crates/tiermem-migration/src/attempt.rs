@@ -3,16 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use futures::FutureExt;
 use futures::stream::{self, StreamExt};
 use tiermem_admission::{Stage, begin_stage};
-use tiermem_placement::{Action, Attempt, Job, JobOutcome, Purpose, split_into_batches};
+use tiermem_placement::planner::Topology;
+use tiermem_placement::{
+    Action, Attempt, CopyReport, CopyTask, Job, JobOutcome, Purpose, split_into_batches,
+};
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Epoch, Error, GroupKey, Result};
 use tiermem_shard::{Command, DurableTier, Outcome};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::copy::Copier;
 use crate::engine::Engine;
+use crate::job_limits::READ_BACK_CONCURRENCY;
 use crate::planted::delete_vacated_segments;
 use crate::upload::Uploader;
 
@@ -97,11 +102,43 @@ impl BatchResult {
     }
 }
 
+/// The progress of an [`Action::Copy`].
+enum CopyEvent {
+    /// All its transfers have started, and there is room for a further one.
+    Started,
+    Finished(CopyReport),
+}
+
+/// Runs each step from `steps` as soon as it arrives, and ends after the last one.
+async fn run_copy_steps(
+    copier: &Copier<'_>,
+    mut steps: mpsc::UnboundedReceiver<(Vec<CopyTask>, Topology)>,
+    events: mpsc::UnboundedSender<CopyEvent>,
+) {
+    let events = &events;
+    let run_step = |(tasks, topology)| async move {
+        let report_start = async {
+            drop(copier.admit_transfer(&[]).await);
+            let _ = events.send(CopyEvent::Started);
+        };
+        let (report, ()) = futures::join!(copier.copy_payloads(tasks, &topology), report_start);
+        let _ = events.send(CopyEvent::Finished(report));
+    };
+    stream::poll_fn(|context| steps.poll_recv(context)).for_each_concurrent(None, run_step).await;
+}
+
 /// Divides `jobs` into attempts.
 pub(crate) fn plan_batches(jobs: Vec<Job>) -> impl Iterator<Item = Vec<Job>> {
     // Jobs without an upload must not wait for one, or fail because the archive is full.
-    let (uploads, others): (Vec<_>, Vec<_>) = jobs.into_iter().partition(Job::needs_upload);
+    let (uploads, mut others): (Vec<_>, Vec<_>) = jobs.into_iter().partition(Job::needs_upload);
+    // The read-backs of one pack then share their GETs and their checks.
+    others.sort_by_key(|job| job.first_source.filter(|_| job.read_back_bytes > 0));
     split_into_batches(others).into_iter().chain(split_into_batches(uploads))
+}
+
+/// Whether `batch`, which is from [`plan_batches`], reads packs back and uploads none.
+pub(crate) fn is_read_back_batch(batch: &[Job]) -> bool {
+    batch.iter().any(|job| job.read_back_bytes > 0 && !job.needs_upload())
 }
 
 /// Runs the migration attempts of one led shard.
@@ -116,11 +153,18 @@ impl AttemptRunner {
         Self { engine, uploader }
     }
 
-    /// Runs `jobs`, which have one purpose and distinct groups, in up to `concurrency` attempts.
+    /// Runs `jobs`, which have one purpose and distinct groups, in up to `concurrency` attempts. Those that
+    /// only read back have their own limit.
     pub(crate) async fn run_jobs(&self, jobs: Vec<Job>, concurrency: usize) -> BatchResult {
-        let batches = plan_batches(jobs);
-        let mut results =
-            stream::iter(batches).map(|batch| self.run_batch(batch)).buffer_unordered(concurrency);
+        let (read_backs, others): (Vec<_>, Vec<_>) =
+            plan_batches(jobs).partition(|batch| is_read_back_batch(batch));
+        let run_batches = |batches: Vec<Vec<Job>>, concurrency| {
+            stream::iter(batches).map(|batch| self.run_batch(batch)).buffer_unordered(concurrency)
+        };
+        let mut results = stream::select(
+            run_batches(read_backs, READ_BACK_CONCURRENCY),
+            run_batches(others, concurrency),
+        );
         let mut total = BatchResult::default();
         while let Some(remainder) = results.next().await {
             total.deferred.extend(remainder.deferred);
@@ -146,7 +190,7 @@ impl AttemptRunner {
             return BatchResult { deferred, ..BatchResult::default() };
         };
         let (runner, batch, groups) = (self.clone(), guard.batch.clone(), guard.groups.clone());
-        let mut attempt = Box::pin(runner.run_claimed_batch(jobs, guard, copy_slot));
+        let mut attempt = runner.run_claimed_batch(jobs, guard, copy_slot).boxed();
         let mut remainder = tokio::select! {
             biased;
             remainder = &mut attempt => remainder,
@@ -210,10 +254,7 @@ impl AttemptRunner {
         copy_slot: Option<OwnedSemaphorePermit>,
     ) -> Result<Option<Error>> {
         let purpose = jobs[0].purpose;
-        let reach_step = |side: &str, step: &str| {
-            reach_failpoint(self.engine.member.id, format_args!("{purpose:?}.{side}_{step}"))
-        };
-        reach_step("before", "begin").await;
+        self.reach_step(purpose, "before", "begin").await;
         let epoch = match self.propose_entry(Command::BeginMigration(guard.groups.clone())).await? {
             Outcome::Began(epoch) => epoch,
             other => {
@@ -222,11 +263,38 @@ impl AttemptRunner {
         };
         self.engine.claims.lock().epochs.insert(epoch);
         guard.batch.epoch.get_or_init(|| epoch);
-        reach_step("after", "begin").await;
+        self.reach_step(purpose, "after", "begin").await;
         let demotions = jobs.iter().filter(|job| job.target == Some(DurableTier::Archive));
         let demoted_groups: Vec<GroupKey> = demotions.map(|job| job.group.clone()).collect();
         let mut attempt = Attempt::new(epoch, jobs);
         let copier = Copier::new(self, epoch, purpose, copy_slot);
+        let (step_sender, steps) = mpsc::unbounded_channel();
+        let (event_sender, events) = mpsc::unbounded_channel();
+        // After a failure, the running copies still end, so that none leaves a request unanswered.
+        let (result, ()) = futures::join!(
+            self.run_actions(&mut attempt, &copier, step_sender, events),
+            run_copy_steps(&copier, steps, event_sender)
+        );
+        result?;
+        for (group, outcome) in attempt.list_outcomes() {
+            match outcome {
+                JobOutcome::Completed => guard.completed_count += 1,
+                _ => tracing::debug!(?group, ?purpose, ?outcome, "a migration did not complete"),
+            }
+        }
+        self.evict_archived_groups(&demoted_groups)?;
+        Ok(copier.finish())
+    }
+
+    /// Performs the actions of `attempt`. It sends its copies to `steps`, which reports to `events`.
+    async fn run_actions(
+        &self,
+        attempt: &mut Attempt,
+        copier: &Copier<'_>,
+        steps: mpsc::UnboundedSender<(Vec<CopyTask>, Topology)>,
+        mut events: mpsc::UnboundedReceiver<CopyEvent>,
+    ) -> Result<()> {
+        let purpose = copier.purpose;
         loop {
             attempt.record_touches(|group| self.engine.touches.pending.contains(group));
             let (action, topology) = {
@@ -240,9 +308,10 @@ impl AttemptRunner {
             match action {
                 Action::Copy(tasks) => {
                     let tasks = self.locate_tasks(tasks).await?;
-                    attempt.record_copies(copier.copy_payloads(tasks, &topology).await);
-                    reach_step("after", "copy").await;
+                    steps.send((tasks, topology)).expect("the receiver outlives the sender");
+                    self.wait_for_copies(attempt, copier, &mut events).await;
                 }
+                Action::Wait => self.wait_for_copies(attempt, copier, &mut events).await,
                 Action::Relocate(entry) => {
                     let step = attempt.name_proposed_entry();
                     if is_planted(Bug::EarlyRelease) {
@@ -250,7 +319,7 @@ impl AttemptRunner {
                             .await;
                     }
                     let entry_size = (&entry).into();
-                    reach_step("before", step).await;
+                    self.reach_step(purpose, "before", step).await;
                     match self.propose_entry(Command::Relocate(entry)).await? {
                         Outcome::Relocated(results) => attempt.record_relocation(results),
                         other => {
@@ -259,21 +328,43 @@ impl AttemptRunner {
                             )));
                         }
                     }
-                    reach_step("after", step).await;
+                    self.reach_step(purpose, "after", step).await;
                     self.engine.pace_entry(purpose, entry_size).await;
                 }
                 Action::Yield => self.engine.pace_step(purpose).await,
-                Action::Finish => break,
+                Action::Finish => return Ok(()),
             }
         }
-        for (group, outcome) in attempt.list_outcomes() {
-            match outcome {
-                JobOutcome::Completed => guard.completed_count += 1,
-                _ => tracing::debug!(?group, ?purpose, ?outcome, "a migration did not complete"),
+    }
+
+    /// Returns when a running copy of `attempt` has finished, or a further one may start.
+    async fn wait_for_copies(
+        &self,
+        attempt: &mut Attempt,
+        copier: &Copier<'_>,
+        events: &mut mpsc::UnboundedReceiver<CopyEvent>,
+    ) {
+        loop {
+            match events.recv().await.expect("each step reports its end") {
+                // A stalled attempt stores no further pack.
+                CopyEvent::Started if self.engine.stored_packs.is_stalled(copier.epoch) => {}
+                CopyEvent::Started if attempt.try_overlap_copies() => return,
+                CopyEvent::Started => {}
+                CopyEvent::Finished(report) => {
+                    attempt.record_copies(report);
+                    return self.reach_step(copier.purpose, "after", "copy").await;
+                }
             }
         }
-        self.evict_archived_groups(&demoted_groups)?;
-        Ok(copier.finish())
+    }
+
+    fn reach_step(
+        &self,
+        purpose: Purpose,
+        side: &str,
+        step: &str,
+    ) -> impl Future<Output = ()> + use<> {
+        reach_failpoint(self.engine.member.id, format_args!("{purpose:?}.{side}_{step}"))
     }
 
     async fn propose_entry(&self, command: Command) -> Result<Outcome> {

@@ -18,12 +18,12 @@ use tiermem_proto::{
     Epoch, Error, ErrorKind, FileId, GroupKey, Location, NodeId, PackId, PayloadId, Result, Tier,
 };
 use tiermem_shard::PayloadRecord;
-use tiermem_storage::Payload;
 use tiermem_storage::pack::{ArchiveOperation, PackBuilder, RequestClass};
 use tiermem_storage::scheduler::{CHUNK_BYTES, Priority};
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
+use tiermem_storage::{Extent, Payload};
 use tiermem_transport::split_by_size;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use crate::attempt::AttemptRunner;
@@ -33,6 +33,11 @@ use crate::upload::PendingUpload;
 /// The payload bytes of one peer call, which shares its connection with foreground calls.
 const TRANSFER_BYTES: u64 = 1 << 20;
 const TRANSFER_CONCURRENCY: usize = 3;
+/// The bytes that one attempt reads, sends or reads back at a time. With fewer than four packs, the latency of
+/// the archive would limit the rate of a large group.
+const MAX_TRANSFER_BYTES: u64 = 4 * PACK_BYTES;
+/// The least that a payload counts for in `MAX_TRANSFER_BYTES`.
+const MIN_PAYLOAD_COST: u32 = 4 << 10;
 /// A call to a holder that has been unresponsive for this long is given up.
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -117,8 +122,8 @@ impl Item {
 pub(crate) struct Copier<'a> {
     engine: &'a Engine,
     runner: &'a AttemptRunner,
-    epoch: Epoch,
-    purpose: Purpose,
+    pub epoch: Epoch,
+    pub purpose: Purpose,
     pack_count: AtomicU32,
     /// Keeps the holders from fencing the new segments before an entry refers to them.
     pin: OnceLock<Pin>,
@@ -130,6 +135,8 @@ pub(crate) struct Copier<'a> {
     transient_copies: Mutex<Vec<(GroupKey, PayloadId)>>,
     /// It is released after the first PUT, so that the next attempt need not wait for the verification.
     copy_slot: Mutex<Option<OwnedSemaphorePermit>>,
+    /// Has a permit for each of `MAX_TRANSFER_BYTES`. A pack that only waits for its marker holds none.
+    transfer_bytes: Semaphore,
 }
 
 impl<'a> Copier<'a> {
@@ -152,6 +159,7 @@ impl<'a> Copier<'a> {
             pending_uploads,
             transient_copies,
             copy_slot: Mutex::new(copy_slot),
+            transfer_bytes: Semaphore::new(MAX_TRANSFER_BYTES as usize),
         }
     }
 
@@ -201,93 +209,82 @@ impl<'a> Copier<'a> {
         }
     }
 
+    /// Waits for the transfers that have been requested earlier, until there is room for those of `tasks`.
+    pub async fn admit_transfer(&self, tasks: &[CopyTask]) -> SemaphorePermit<'_> {
+        let costs = tasks.iter().map(|task| u64::from(task.payload.size.max(MIN_PAYLOAD_COST)));
+        let cost = costs.sum::<u64>().clamp(1, MAX_TRANSFER_BYTES) as u32;
+        self.transfer_bytes.acquire_many(cost).await.expect("the semaphore is never closed")
+    }
+
     /// `topology` is the one for which `tasks` were planned.
     pub async fn copy_payloads(&self, tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
+        let (read_backs, tasks): (Vec<_>, Vec<_>) =
+            tasks.into_iter().partition(|task| task.verifies_pack);
+        let (mut report, other_report) = futures::join!(
+            self.copy_chunks(tasks, topology),
+            self.verify_archive_copies(read_backs, topology)
+        );
+        report.merge(other_report);
+        report
+    }
+
+    async fn copy_chunks(&self, tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
         let chunks = split_by_size(tasks, PACK_BYTES, |task| task.payload.size);
         let mut total = CopyReport::default();
         for report in join_all(chunks.into_iter().map(|c| self.copy_chunk(c, topology))).await {
-            total.copies.extend(report.copies);
-            total.pack_sizes.extend(report.pack_sizes);
+            total.merge(report);
         }
         total
     }
 
-    /// Reads back the archive copies that `tasks` must verify, and plans an upload for each that is corrupt
-    /// or unreadable. Removes and returns the tasks on the services that have failed a check.
-    async fn verify_packs(&self, tasks: &mut Vec<CopyTask>, priority: Priority) -> Vec<CopyTask> {
-        let find_pack = |task: &CopyTask| {
-            task.payload.locations.iter().find_map(Location::pack).filter(|_| task.verifies_pack)
-        };
-        let mut services = BTreeMap::new();
-        for task in tasks.iter_mut() {
-            if let Some(pack) = find_pack(task) {
-                services.entry(pack.get_service()).or_insert((pack, Vec::new())).1.push(task);
+    /// Reads back the archive copies of `tasks`, and uploads a new one for each that is corrupt or unreadable.
+    async fn verify_archive_copies(&self, tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
+        // The timeouts of the archive must not delay the payloads that have lost their redundancy.
+        let health = self.engine.store.packs.get_health();
+        if self.purpose == Purpose::Repair && health.get_failure(ArchiveOperation::Read).is_some() {
+            return CopyReport::default();
+        }
+        let priority = self.select_priority(&tasks, topology);
+        let mut packs = BTreeMap::<PackId, (Vec<CopyTask>, Vec<Extent>)>::new();
+        let mut failed_tasks = Vec::new();
+        for task in tasks {
+            let PayloadRecord { size, checksum, ref locations, .. } = task.payload;
+            match locations.iter().find_map(|copy| Some((copy.pack()?, copy.offset))) {
+                Some((pack, offset)) => packs
+                    .entry(pack)
+                    .or_default()
+                    .extend([(task, Extent { offset, size, checksum })]),
+                None => failed_tasks.push(task),
             }
         }
-        let mut verifications = Vec::new();
-        for (service, (pack, tasks)) in services {
-            verifications.push(async move {
-                let result = self.verify_service_packs(pack, tasks, priority).await;
-                result.map_err(|error| self.record_error(error)).is_err().then_some(service)
-            });
-        }
-        let failed_services = Vec::from_iter(join_all(verifications).await.into_iter().flatten());
-        let has_failed = |task: &mut CopyTask| {
-            find_pack(task)
-                .map_or(task.verifies_pack, |pack| failed_services.contains(&pack.get_service()))
+        let read_back = |(pack, (tasks, extents)): (PackId, (Vec<CopyTask>, Vec<Extent>))| async move {
+            let _permit = self.admit_transfer(&tasks).await;
+            (self.runner.read_back_pack(pack, &extents, self.purpose, priority).await, tasks)
         };
-        tasks.extract_if(.., has_failed).collect()
-    }
-
-    /// As [`Self::verify_packs`], for `tasks` whose packs name the same service as `pack`.
-    async fn verify_service_packs(
-        &self,
-        pack: PackId,
-        tasks: Vec<&mut CopyTask>,
-        priority: Priority,
-    ) -> Result<()> {
-        let select_archive_copy = |task: &CopyTask| {
-            let mut payload = task.payload.clone();
-            payload.locations.retain(|copy| copy.pack().is_some());
-            payload
-        };
-        let records: Vec<_> = tasks.iter().map(|task| select_archive_copy(task)).collect();
-        let payloads: Vec<_> = tasks.iter().map(|task| &task.group).zip(&records).collect();
-        let migrator = &self.engine.migrator;
-        self.runner.uploader.require_markers(pack, self.purpose).await?;
-        let total_bytes = records.iter().map(|payload| payload.size).sum();
-        let _permit = self.reserve_memory(Resource::UploadMemory, total_bytes).await;
-        // An urgent read may be served from the buffer of an earlier one.
-        let priority = if priority == Priority::Promotion { Priority::Repair } else { priority };
-        // A pack that was uploaded without a marker may exist only in an archive that is now outdated.
-        // The endpoint may change at any time, so one check runs beside the read and one after it.
-        let (results, archive_check) = futures::join!(
-            migrator.store.fetch_payloads(&payloads, priority),
-            migrator.store.packs.require_current_services(pack)
-        );
-        archive_check?;
-        migrator.store.packs.require_current_services(pack).await?;
-        for (task, result) in tasks.into_iter().zip(results) {
-            task.additions.upload |= result.is_err();
+        let (mut verified_tasks, mut uploads) = (Vec::new(), Vec::new());
+        for (result, tasks) in join_all(packs.into_iter().map(read_back)).await {
+            match result {
+                Ok(true) => verified_tasks.extend(tasks),
+                Ok(false) => uploads.extend(tasks),
+                // A new upload would fail for the same reason, so it is reported as failed without a request.
+                Err(error) => {
+                    self.record_error(error);
+                    failed_tasks.extend(tasks);
+                }
+            }
         }
-        Ok(())
+        uploads.iter_mut().chain(&mut failed_tasks).for_each(|task| task.additions.upload = true);
+        uploads.sort_by(|left, right| (&left.group, left.slot).cmp(&(&right.group, right.slot)));
+        let mut report = self.copy_chunks(uploads, topology).await;
+        let other_tasks = verified_tasks.into_iter().chain(failed_tasks);
+        report.copies.extend(other_tasks.map(|task| (task, Vec::new())));
+        report
     }
 
     /// Copies at most one pack of payloads.
-    async fn copy_chunk(&self, mut tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
+    async fn copy_chunk(&self, tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
         let (migrator, priority) = (&self.engine.migrator, self.select_priority(&tasks, topology));
-        // The timeouts of the archive must not delay the payloads that have lost their redundancy.
-        if self.purpose == Purpose::Repair
-            && migrator.store.packs.get_health().get_failure(ArchiveOperation::Read).is_some()
-        {
-            tasks.retain(|task| !task.verifies_pack);
-        }
-        let mut copies = Vec::new();
-        // A new upload would fail for the same reason, so it is reported as failed without a request.
-        for mut task in self.verify_packs(&mut tasks, priority).await {
-            task.additions.upload = true;
-            copies.push((task, Vec::new()));
-        }
+        let transfer_permit = self.admit_transfer(&tasks).await;
         let create_item = |task: CopyTask| {
             // A compaction frees more space than it takes.
             let can_defer = self.purpose != Purpose::SegmentCompaction
@@ -330,7 +327,7 @@ impl<'a> Copier<'a> {
             item.data = value.map_err(|error| self.record_error(error)).ok();
         }
         self.write_local_copies(&mut items, priority).await;
-        let permits = (upload_permit, memory_permit);
+        let permits = (upload_permit, memory_permit, transfer_permit);
         let pack_sizes = Vec::from_iter(
             RequestClass::from(priority).run_requests(self.upload_pack(&mut items, permits)).await,
         );
@@ -356,7 +353,7 @@ impl<'a> Copier<'a> {
                 self.transient_copies.lock().push((group.clone(), payload.id));
             }
         }
-        copies.extend(items.into_iter().map(|item| (item.task, item.added)));
+        let copies = items.into_iter().map(|item| (item.task, item.added)).collect();
         CopyReport { copies, pack_sizes }
     }
 

@@ -21,15 +21,16 @@ use tiermem_storage::pack::ArchiveOperation;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-use crate::attempt::{AttemptRunner, plan_batches};
+use crate::attempt::{AttemptRunner, is_read_back_batch, plan_batches};
 use crate::engine::{Engine, PAGE_LENGTH, RETRY_DELAY, STEP_GROUP_COUNT};
-use crate::job_limits::{JobLimits, sum_estimated_bytes};
+use crate::job_limits::{JobLimits, READ_BACK_CONCURRENCY, sum_estimated_bytes};
 
 /// The attempts of a shard that read or send a pack.
 const UPLOAD_CONCURRENCY: usize = 3;
 /// These also wait for the markers of their packs, or cut over after the previous one.
 const ATTEMPT_CONCURRENCY: usize = UPLOAD_CONCURRENCY + 24;
-const JOB_LIMITS: JobLimits = JobLimits { bytes: 64 * PACK_BYTES, job_count: 4096 };
+/// Only the read-backs that are collected together can share the GETs and checks of their packs.
+const JOB_LIMITS: JobLimits = JobLimits { bytes: 64 * PACK_BYTES, job_count: 16_384 };
 /// Above this size, jobs run in the order of their commits, which is that of their segments. Those then
 /// empty during a wave, and new commits reuse their files. In key order, they all empty at its end.
 const MIN_SORTED_BYTES: u64 = 4 * PACK_BYTES;
@@ -129,9 +130,14 @@ impl Demoter {
 
     /// Returns whether all jobs of `batches` have completed.
     async fn run_due_batches(&self, mut batches: mpsc::Receiver<Vec<Job>>) -> bool {
-        let copy_slots = Arc::new(Semaphore::new(UPLOAD_CONCURRENCY));
+        let [upload_slots, read_back_slots] = [UPLOAD_CONCURRENCY, READ_BACK_CONCURRENCY]
+            .map(|count| Arc::new(Semaphore::new(count)));
+        let acquire_slot = |jobs: Vec<Job>| {
+            let slots = if is_read_back_batch(&jobs) { &read_back_slots } else { &upload_slots };
+            slots.clone().acquire_owned().map(|copy_slot| (jobs, copy_slot.ok()))
+        };
         stream::poll_fn(|context| batches.poll_recv(context))
-            .then(|jobs| copy_slots.clone().acquire_owned().map(|copy_slot| (jobs, copy_slot.ok())))
+            .then(acquire_slot)
             .map(|(jobs, copy_slot)| self.attempt_runner.run_batch_in_slot(jobs, copy_slot))
             .buffer_unordered(ATTEMPT_CONCURRENCY)
             .fold(true, |is_complete, remainder| async move { is_complete && remainder.is_empty() })

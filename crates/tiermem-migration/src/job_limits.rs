@@ -6,6 +6,9 @@ use tiermem_placement::{Job, PACK_BYTES};
 pub(crate) const MAINTENANCE_CONCURRENCY: usize = 3;
 /// The same while warm copies are rebuilt, whose attempts mostly wait for the archive.
 pub(crate) const LOSS_CONCURRENCY: usize = 6;
+/// The same for the attempts that only read back. Each takes about a second for [`PACK_BYTES`], and
+/// may wait as long for a marker.
+pub(crate) const READ_BACK_CONCURRENCY: usize = 24;
 
 /// A scan runs the jobs that it has collected when they reach one of these limits.
 pub(crate) struct JobLimits {

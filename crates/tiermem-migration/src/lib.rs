@@ -71,6 +71,7 @@ mod planted;
 mod prefetch;
 mod promotion;
 mod queue;
+mod read_back;
 mod rebuild;
 mod reconciler;
 mod relocation;

@@ -115,7 +115,9 @@ pub struct Job {
     pub target: Option<DurableTier>,
     /// The bytes to copy, or an upper bound. It sizes batches.
     pub estimated_bytes: u64,
-    /// For a rebuild, the first archive copy that it reads. Jobs in this order share their GETs.
+    /// The bytes of the archive copies to read back, or an upper bound. It sizes batches too.
+    pub read_back_bytes: u64,
+    /// For a rebuild or a demotion, the first archive copy that it reads. Jobs in this order share their GETs.
     pub first_source: Option<Location>,
     /// The part of the version log to process.
     pub(crate) versions: RangeInclusive<u64>,
@@ -162,6 +164,7 @@ impl Job {
             purpose,
             target: None,
             estimated_bytes: 0,
+            read_back_bytes: 0,
             first_source: None,
             versions: record.created_version..=u64::MAX,
             upload_until: None,
@@ -223,13 +226,20 @@ impl Job {
         let usage = record.usage;
         let repacked_version = History::decode(&record.placement.history)?.repacked_version;
         let archived_bytes = usage.warm_bytes + usage.cold_bytes;
-        let repack = purpose != Purpose::Eviction
-            && record.placement.tier == DurableTier::Nvme
-            && archived_bytes > 0
-            && is_scattered(index, group, record, repacked_version)?;
+        let may_repack = purpose != Purpose::Eviction && record.placement.tier == DurableTier::Nvme;
+        let start = Slot { version: record.created_version.max(repacked_version + 1), ordinal: 0 };
+        let rows = match (archived_bytes, may_repack) {
+            (0, _) => Vec::new(),
+            (_, true) => query::list_payloads(index, group, start, SCATTER_ROW_COUNT)?,
+            (_, false) => query::list_payloads(index, group, start, 1)?,
+        };
+        let repack = may_repack && is_scattered(&rows);
+        let mut copies = rows.iter().flat_map(|(_, row)| &row.locations);
         Ok(Self {
             target: Some(DurableTier::Archive),
             estimated_bytes: usage.fresh_bytes + if repack { archived_bytes } else { 0 },
+            read_back_bytes: if repack { 0 } else { usage.warm_bytes },
+            first_source: copies.find(|copy| copy.pack().is_some()).copied(),
             upload_until: Some(AgingTime::NEVER),
             repack_above: repack.then_some(repacked_version),
             ..Self::new(group, record, purpose)
@@ -411,22 +421,26 @@ impl Job {
     }
 }
 
-/// Splits `jobs`, in order, into the batches of attempts. A batch copies at most one pack of bytes
-/// unless it has a single job, so a group that fits into a pack is never split.
+/// Splits `jobs`, in order, into the batches of attempts. A batch copies at most one pack of bytes, and
+/// reads back as many, unless it has a single job. So a group that fits into a pack is never split.
 pub fn split_into_batches(jobs: Vec<Job>) -> Vec<Vec<Job>> {
-    let (mut batches, mut batch_bytes) = (Vec::<Vec<Job>>::new(), 0);
+    let (mut batches, mut batch_bytes, mut read_back_bytes) = (Vec::<Vec<Job>>::new(), 0, 0);
     for job in jobs {
         batch_bytes += job.estimated_bytes;
+        read_back_bytes += job.read_back_bytes;
         let max_group_count = match job.purpose {
             Purpose::SegmentCompaction => COMPACTION_BATCH_GROUP_COUNT,
             _ => BATCH_GROUP_COUNT,
         };
         match batches.last_mut() {
-            Some(batch) if batch_bytes <= PACK_BYTES && batch.len() < max_group_count => {
+            Some(batch)
+                if batch_bytes.max(read_back_bytes) <= PACK_BYTES
+                    && batch.len() < max_group_count =>
+            {
                 batch.push(job);
             }
             _ => {
-                batch_bytes = job.estimated_bytes;
+                (batch_bytes, read_back_bytes) = (job.estimated_bytes, job.read_back_bytes);
                 batches.push(vec![job]);
             }
         }
@@ -434,19 +448,12 @@ pub fn split_into_batches(jobs: Vec<Job>) -> Vec<Vec<Job>> {
     batches
 }
 
-/// Whether the payloads above `repacked_version` would be in twice as many packs as their size
-/// needs, or more. A small group is thus in one pack, and one read and its promotion take two GETs.
-fn is_scattered(
-    index: &dyn IndexRead,
-    group: &GroupKey,
-    record: &GroupRecord,
-    repacked_version: u64,
-) -> Result<bool> {
-    let start = Slot { version: record.created_version.max(repacked_version + 1), ordinal: 0 };
-    let rows = query::list_payloads(index, group, start, SCATTER_ROW_COUNT)?;
+/// Whether the payloads in `rows` would be in twice as many packs as their size needs, or more. A small
+/// group is thus in one pack, and one read and its promotion take two GETs.
+fn is_scattered(rows: &[(Slot, PayloadRecord)]) -> bool {
     // `None` stands for the pack that the demotion writes.
     let packs: BTreeSet<_> =
         rows.iter().map(|(_, row)| row.locations.iter().find_map(|copy| copy.pack())).collect();
     let bytes: u64 = rows.iter().map(|(_, row)| u64::from(row.size)).sum();
-    Ok(packs.len() as u64 >= 2 * bytes.div_ceil(PACK_BYTES).max(1))
+    packs.len() as u64 >= 2 * bytes.div_ceil(PACK_BYTES).max(1)
 }

@@ -92,6 +92,8 @@ impl Priority {
 pub enum Budget {
     /// Its bytes were charged when they were read.
     Upload,
+    /// The read-back of archive copies, which costs CPU time and no disk traffic.
+    Download,
     /// Freed blocks. They would otherwise delay the end of the demotion that frees them.
     Deletion,
     /// The disk requests and steps of compaction that its reserve pays for.
@@ -387,7 +389,7 @@ impl State {
             Admission::Limited { bytes_per_second } => {
                 let rate = match budget {
                     Budget::Upload => self.controller.get_upload_rate(),
-                    Budget::ReservedCompaction => self.controller.get_floor(),
+                    Budget::Download | Budget::ReservedCompaction => self.controller.get_floor(),
                     _ => bytes_per_second,
                 };
                 let slowdown = self.controller.get_slowdown(now);

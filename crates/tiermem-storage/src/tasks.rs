@@ -1,5 +1,6 @@
 //! The tasks of one node, which stop together.
 
+use std::cell::Cell;
 use std::sync::{Arc, OnceLock};
 
 use tiermem_admission::TaskGroup;
@@ -11,6 +12,15 @@ use crate::{StorageError, Workers};
 
 /// Bounds the concurrent file operations of background tasks, and the memory of their threads.
 const MAX_BACKGROUND_IO_THREAD_COUNT: usize = 16;
+
+thread_local! {
+    static IS_BACKGROUND_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the caller runs within [`Tasks::spawn_background`], on the thread for that.
+pub(crate) fn is_background_thread() -> bool {
+    IS_BACKGROUND_THREAD.get()
+}
 
 /// Spawns the tasks of one node. A shutdown, a fatal error or a simulated crash stops them all.
 #[derive(Clone, Debug, Default)]
@@ -63,6 +73,7 @@ impl Tasks {
             let handles =
                 [&runtime, &computation, &codec, &apply].map(|runtime| runtime.handle().clone());
             let run = move || {
+                IS_BACKGROUND_THREAD.set(true);
                 runtime.block_on(token.cancelled());
                 drop((computation, codec, apply));
             };

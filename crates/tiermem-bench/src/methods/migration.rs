@@ -94,7 +94,7 @@ async fn run_attempt(shard: &LocalShard, epoch: Epoch) -> Result<bool> {
                 Outcome::Relocated(results) => attempt.record_relocation(results),
                 other => bail!("Relocate had the outcome {other:?}"),
             },
-            Action::Yield => {}
+            Action::Yield | Action::Wait => {}
             Action::Finish => return Ok(attempt.list_outcomes()[0].1 == JobOutcome::Completed),
         }
     }

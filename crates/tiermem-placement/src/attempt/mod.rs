@@ -1,7 +1,8 @@
 //! One migration attempt: a batch of jobs under one epoch.
 //!
 //! The driver commits `BeginMigration`, creates the attempt with the new epoch, performs its
-//! actions one at a time, and commits `CloseAttempts`. It may stop at any step.
+//! actions in order, and commits `CloseAttempts`. It may stop at any step. The copies of a large group
+//! may overlap with each other and with its staged entries, but never with its cutover.
 //!
 //! Invariants:
 //! - A staged entry only adds copies. Copies are dropped in or after the cutover, by a plan that
@@ -39,6 +40,10 @@ const GROUP_CHANGE_COUNT: usize = 1024;
 /// The groups whose copies one step plans.
 const STEP_GROUP_COUNT: usize = 8;
 
+/// The most copy steps that run at once. A pack waits up to 2 s for its marker, in which the default
+/// `scheduler.rate` uploads this many steps.
+const MAX_RUNNING_STEP_COUNT: usize = 10;
+
 /// One payload to copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CopyTask {
@@ -66,6 +71,14 @@ pub struct CopyReport {
     pub pack_sizes: Vec<(PackId, u64)>,
 }
 
+impl CopyReport {
+    /// Adds the copies and packs of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.copies.extend(other.copies);
+        self.pack_sizes.extend(other.pack_sizes);
+    }
+}
+
 /// The next step of the driver.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -75,6 +88,8 @@ pub enum Action {
     Relocate(Relocate),
     /// The step has read its limit of rows. Let other work run, then continue.
     Yield,
+    /// Continue after the next [`Attempt::record_copies`] or [`Attempt::try_overlap_copies`].
+    Wait,
     /// Every job has an outcome.
     Finish,
 }
@@ -117,6 +132,12 @@ pub struct Attempt {
     /// staging, however many payloads the batch has.
     active_group_end: Option<usize>,
     copy_plan: CopyPlan,
+    /// The results of [`Action::Copy`] that have not been recorded.
+    running_step_count: usize,
+    /// The latest of those steps has ended at its budget, so its round has further payloads.
+    is_round_unfinished: bool,
+    /// The next step may start beside the running ones.
+    may_overlap: bool,
     pack_sizes: BTreeMap<PackId, u64>,
     /// The groups of the entry that awaits its result.
     proposed: Vec<GroupKey>,
@@ -133,6 +154,9 @@ impl Attempt {
             groups,
             active_group_end,
             copy_plan,
+            running_step_count: 0,
+            is_round_unfinished: false,
+            may_overlap: false,
             pack_sizes,
             proposed,
         }
@@ -150,10 +174,18 @@ impl Attempt {
             if !staged.is_empty() {
                 return Ok(self.build_entry(staged));
             }
-            self.phase = Phase::Copying;
+            if self.running_step_count == 0 {
+                self.phase = Phase::Copying;
+            }
+        }
+        let is_copy_running = self.running_step_count > 0;
+        if is_copy_running
+            && !(self.may_overlap && self.running_step_count < MAX_RUNNING_STEP_COUNT)
+        {
+            return Ok(Action::Wait);
         }
         let (epoch, active_count) = (self.epoch, self.count_active_groups());
-        if self.phase == Phase::Copying {
+        if self.phase != Phase::CuttingOver {
             let CopyPlan { visited_group_count, planned_group_end, budget, tasks } =
                 &mut self.copy_plan;
             let unvisited = self.groups.values_mut().take(active_count).skip(*visited_group_count);
@@ -173,17 +205,22 @@ impl Attempt {
                 // A holder keeps an uncommitted copy only briefly, so it cannot wait for other groups.
                 let adds_local_copies = tasks.iter().any(|task| !task.additions.holders.is_empty());
                 match (self.active_group_end, planned_group_end) {
-                    (None, Some(_)) if !adds_local_copies => {
+                    (None, Some(_)) if !adds_local_copies && !is_copy_running => {
                         self.active_group_end = planned_group_end
                     }
                     _ => self.phase = Phase::Staging,
                 }
             }
             if !tasks.is_empty() {
+                self.running_step_count += 1;
+                (self.is_round_unfinished, self.may_overlap) = (budget.is_exhausted(), false);
                 return Ok(Action::Copy(tasks));
             }
             if self.groups.values().take(active_count).any(Progress::is_copying) {
                 return Ok(Action::Yield);
+            }
+            if is_copy_running {
+                return Ok(Action::Wait);
             }
             self.phase = Phase::CuttingOver;
         }
@@ -205,8 +242,15 @@ impl Attempt {
         }
     }
 
-    /// Accepts the result of [`Action::Copy`].
+    /// Lets the next [`Action::Copy`] start beside the running ones. Returns false if it must wait for them.
+    pub fn try_overlap_copies(&mut self) -> bool {
+        self.may_overlap = self.is_round_unfinished && self.phase == Phase::Staging;
+        self.may_overlap
+    }
+
+    /// Accepts the result of an [`Action::Copy`], in any order.
     pub fn record_copies(&mut self, report: CopyReport) {
+        self.running_step_count -= 1;
         self.pack_sizes.extend(report.pack_sizes);
         for (task, added) in report.copies {
             let progress = self.groups.get_mut(&task.group).expect("task of another attempt");

@@ -10,9 +10,9 @@ use shard::TestShard;
 use tiermem_config::Config;
 use tiermem_placement::eviction::{EvictionSurvey, Utilization, plan_early_upload};
 use tiermem_placement::space::{Pressure, count_local_bytes};
-use tiermem_placement::{Action, Job, JobOutcome, Purpose, Scope, explain_group};
+use tiermem_placement::{Action, Attempt, Job, JobOutcome, Purpose, Scope, explain_group};
 use tiermem_proto::{GroupKey, NodeId};
-use tiermem_shard::{Command, DurableTier, ObjectKind, RelocateError, query};
+use tiermem_shard::{Command, DurableTier, ObjectKind, Outcome, RelocateError, query};
 use tiermem_storage::index::Index;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -206,6 +206,59 @@ fn large_group_converges_after_abandonment_at_every_step() {
             assert_eq!(get_state(&shard, &group), expected, "abandoned_step={abandoned_step}");
             assert!(shard.list_payloads(&group).iter().all(|payload| payload.locations.len() <= 2));
         }
+    }
+}
+
+#[test]
+fn overlapping_steps_end_in_any_order_before_the_cutover() {
+    for (has_failure, expected) in [(false, JobOutcome::Completed), (true, JobOutcome::Incomplete)]
+    {
+        let (mut shard, group) = (TestShard::new(&Config::default()), build_group("group"));
+        shard.put_objects(&group, 1000, 1_000_000);
+        shard.now = shard.now + 63 * DAY;
+        let jobs = shard.evaluate_due_groups();
+        let Outcome::Began(epoch) =
+            shard.apply_command(Command::BeginMigration(vec![group.clone()]))
+        else {
+            panic!("expected an epoch");
+        };
+        let (mut attempt, mut running, mut max_running_count) =
+            (Attempt::new(epoch, jobs), Vec::new(), 0);
+        loop {
+            match attempt.plan_step(&*shard.index.snapshot(), &shard.get_context()).unwrap() {
+                Action::Copy(tasks) => {
+                    running.push(tasks);
+                    max_running_count = max_running_count.max(running.len());
+                    attempt.try_overlap_copies();
+                }
+                // The first step ends last.
+                Action::Wait => {
+                    shard.is_archive_down = has_failure && running.len() == 1;
+                    attempt.record_copies(shard.copy_payloads(epoch, running.pop().unwrap()));
+                }
+                Action::Relocate(entry) => {
+                    let is_staged = entry.groups[0].cutover.is_none()
+                        && entry.groups[0].changes.iter().all(|change| change.removed.is_empty());
+                    assert!(is_staged || running.is_empty());
+                    let Outcome::Relocated(results) = shard.apply_command(Command::Relocate(entry))
+                    else {
+                        panic!("expected the results of the entry");
+                    };
+                    attempt.record_relocation(results);
+                }
+                Action::Yield => {}
+                Action::Finish => break,
+            }
+        }
+        assert_eq!((max_running_count, running.len()), (10, 0));
+        assert_eq!(attempt.list_outcomes(), [(group.clone(), expected)]);
+        let (tier, [_, _, cold_bytes]) = get_state(&shard, &group);
+        let expected_state = if has_failure {
+            (DurableTier::Nvme, 0)
+        } else {
+            (DurableTier::Archive, 1_000_000_000)
+        };
+        assert_eq!((tier, cold_bytes), expected_state);
     }
 }
 

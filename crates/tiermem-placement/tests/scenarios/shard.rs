@@ -161,7 +161,7 @@ impl TestShard {
         payload_touch.is_some()
     }
 
-    fn copy_payloads(&mut self, epoch: Epoch, tasks: Vec<CopyTask>) -> CopyReport {
+    pub fn copy_payloads(&mut self, epoch: Epoch, tasks: Vec<CopyTask>) -> CopyReport {
         self.sequence += 1;
         let pack = PackId { shard: ShardId(1), epoch, boot: BOOT, ordinal: self.sequence as u32 };
         let (mut copies, mut offset) = (Vec::new(), 0);
@@ -204,7 +204,7 @@ impl TestShard {
                     Outcome::Relocated(results) => attempt.record_relocation(results),
                     other => panic!("unexpected outcome {other:?}"),
                 },
-                Action::Yield => {}
+                Action::Yield | Action::Wait => {}
                 Action::Finish => break,
             }
         }

@@ -35,6 +35,29 @@ pub(super) struct FetchedRange {
     pub data: Bytes,
 }
 
+/// Receives the body of one attempt of a GET.
+pub(super) trait BodySink {
+    fn write_chunk(&mut self, chunk: &[u8]);
+}
+
+/// Keeps the body.
+struct BufferSink {
+    offset: u64,
+    data: Vec<u8>,
+}
+
+impl BufferSink {
+    fn new(range: Range<u64>) -> Self {
+        Self { offset: range.start, data: Vec::with_capacity((range.end - range.start) as usize) }
+    }
+}
+
+impl BodySink for BufferSink {
+    fn write_chunk(&mut self, chunk: &[u8]) {
+        self.data.extend_from_slice(chunk);
+    }
+}
+
 pub(super) struct ArchiveClient {
     pub store: Arc<dyn ObjectStore>,
     pub latency: Arc<Mutex<LatencyTracker>>,
@@ -84,6 +107,20 @@ impl ArchiveClient {
         class: RequestClass,
         progress: &Progress,
     ) -> Result<FetchedRange> {
+        let sink = self.stream_range(path, range, class, progress, &BufferSink::new).await?;
+        Ok(FetchedRange { offset: sink.offset, data: sink.data.into() })
+    }
+
+    /// As [`Self::get_range`]. Each attempt passes the range of its response to `create_sink`. Returns the
+    /// sink that has received that whole range.
+    pub async fn stream_range<S: BodySink>(
+        &self,
+        path: &Path,
+        range: GetRange,
+        class: RequestClass,
+        progress: &Progress,
+        create_sink: &impl Fn(Range<u64>) -> S,
+    ) -> Result<S> {
         self.traffic.lock().urgent_get_requests += u64::from(class.is_urgent());
         let bytes = match &range {
             GetRange::Bounded(range) => range.end - range.start,
@@ -94,7 +131,7 @@ impl ArchiveClient {
         let description = || format!("GET {path}");
         let fetched = run_attempts(&description, options, progress, |attempt_index| {
             self.traffic.lock().hedge_requests += u64::from(attempt_index > 0);
-            self.attempt_overlapping_get(path, range.clone(), progress)
+            self.attempt_overlapping_get(path, range.clone(), progress, create_sink)
         });
         let fetched = self.health.record(ArchiveOperation::Read, fetched.await)?;
         if let Some((start_time, time)) = progress.get_start_time().zip(progress.get_first_time()) {
@@ -135,12 +172,13 @@ impl ArchiveClient {
 
     /// One of several concurrent attempts. If another one is receiving its body when the response
     /// arrives, this one closes its connection and never ends, so that the bytes are transferred once.
-    async fn attempt_overlapping_get(
+    async fn attempt_overlapping_get<S: BodySink>(
         &self,
         path: &Path,
         range: GetRange,
         progress: &Progress,
-    ) -> Result<FetchedRange, AttemptError> {
+        create_sink: &impl Fn(Range<u64>) -> S,
+    ) -> Result<S, AttemptError> {
         let start_time = Instant::now();
         let response = self.send_get(path, range.clone()).await?;
         let is_recent = |time: Instant| time > start_time && time.elapsed() < MIN_STALL_DELAY / 2;
@@ -148,7 +186,7 @@ impl ArchiveClient {
             drop(response);
             return std::future::pending().await;
         }
-        self.receive_body(path, range, response, progress).await
+        self.receive_body(path, range, response, progress, create_sink).await
     }
 
     async fn attempt_get(
@@ -156,9 +194,9 @@ impl ArchiveClient {
         path: &Path,
         range: GetRange,
         progress: &Progress,
-    ) -> Result<FetchedRange, AttemptError> {
+    ) -> Result<BufferSink, AttemptError> {
         let response = self.send_get(path, range.clone()).await?;
-        self.receive_body(path, range, response, progress).await
+        self.receive_body(path, range, response, progress, &BufferSink::new).await
     }
 
     async fn send_get(&self, path: &Path, range: GetRange) -> Result<GetResult, AttemptError> {
@@ -175,13 +213,14 @@ impl ArchiveClient {
         Ok(result?)
     }
 
-    async fn receive_body(
+    async fn receive_body<S: BodySink>(
         &self,
         path: &Path,
         range: GetRange,
         response: GetResult,
         progress: &Progress,
-    ) -> Result<FetchedRange, AttemptError> {
+        create_sink: &impl Fn(Range<u64>) -> S,
+    ) -> Result<S, AttemptError> {
         progress.record();
         let size = response.meta.size;
         let Range { start, end } = match range {
@@ -193,19 +232,19 @@ impl ArchiveClient {
             let message = format!("pack {path} has {size} bytes, expected at least {end}");
             return Err(StorageError::Corrupt(message).into());
         }
-        let length = (end - start) as usize;
-        let mut data = Vec::with_capacity(length);
-        let mut body = response.into_stream();
+        let (length, mut received_bytes) = (end - start, 0);
+        let (mut body, mut sink) = (response.into_stream(), create_sink(start..end));
         while let Some(chunk) = body.try_next().await? {
             progress.record();
             self.traffic.lock().downloaded_bytes += chunk.len() as u64;
-            data.extend_from_slice(&chunk);
+            received_bytes += chunk.len() as u64;
+            sink.write_chunk(&chunk);
         }
-        if data.len() != length {
-            let reason = format!("the response body has {} bytes, expected {length}", data.len());
+        if received_bytes != length {
+            let reason = format!("the response body has {received_bytes} bytes, expected {length}");
             return Err(AttemptError::Transient(reason));
         }
-        Ok(FetchedRange { offset: start, data: data.into() })
+        Ok(sink)
     }
 
     /// Creates an object that ends with `footer`, and never replaces one. An existing object with

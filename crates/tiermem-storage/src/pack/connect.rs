@@ -5,21 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpClient, HttpConnector};
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use object_store::client::HttpConnector;
+use object_store::{ObjectStore, RetryConfig};
 use object_store::{path::Path, prefix::PrefixStore};
 use reqwest::Url;
 use tiermem_security::Resolver;
 
 use super::limiter::Lane;
 use super::settings::{Settings, VIRTUAL_HOSTED_STYLE};
-use super::upload_body::UploadConnector;
+use super::upload_body::HttpClients;
 use super::versions::{BucketAccess, VersionConnector};
 use crate::{Result, StorageError};
-
-/// Supplies one configured client to `object_store`.
-#[derive(Debug)]
-struct FixedConnector(reqwest::Client);
 
 /// Keeps the lookups of reqwest off the threads for disk operations.
 #[derive(Clone, Default)]
@@ -66,12 +62,6 @@ impl From<ServiceHost> for ArchiveResolver {
             resolver: host.resolver.with_max_address_age(Duration::MAX),
             service_host: Some(host.name),
         }
-    }
-}
-
-impl HttpConnector for FixedConnector {
-    fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
     }
 }
 
@@ -248,17 +238,13 @@ fn parse_endpoint(endpoint: &str) -> Result<Url> {
     })
 }
 
-/// Uploads have their own connections, because a connection stays on the runtime that opened it.
 fn create_connector(
     configure: impl Fn() -> Result<reqwest::ClientBuilder>,
     resolver: ArchiveResolver,
     target: &str,
-) -> Result<UploadConnector<FixedConnector>> {
+) -> Result<HttpClients> {
     let create_client = || build_client(configure()?.dns_resolver(resolver.clone()), target);
-    Ok(UploadConnector {
-        connector: FixedConnector(create_client()?),
-        upload_client: create_client()?,
-    })
+    Ok(HttpClients { foreground: create_client()?, background: create_client()? })
 }
 
 fn build_client(builder: reqwest::ClientBuilder, target: &str) -> Result<reqwest::Client> {

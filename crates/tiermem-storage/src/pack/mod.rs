@@ -27,6 +27,7 @@ mod limiter;
 mod listing;
 mod precondition_probe;
 mod prefix_listing;
+mod read_back;
 mod registration;
 mod reply_check;
 mod retry;
@@ -59,7 +60,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{Attribute, GetRange, PutMode, PutOptions};
-use tiermem_admission::{Admission, FlowId, Resource, record_archive_wait};
+use tiermem_admission::{Admission, FlowId, Permit, Resource, record_archive_wait};
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{BootId, PACK_CONTENT_TYPE, PackId, api::ArchiveTraffic};
 
@@ -373,13 +374,9 @@ impl PackStore {
         may_reuse: bool,
     ) -> Result<FetchedRange> {
         let class = select_class(priority);
-        let _permit = if class.is_urgent() {
-            None
-        } else {
-            let weight = (range.end - range.start)
-                .clamp(MIN_BACKGROUND_GET_BYTES, GET_LIMITS.max_range_bytes);
-            let resource = Resource::BackgroundArchiveReads;
-            Some(self.client.admission.admit_step(resource, FlowId::NODE, weight).await)
+        let _permit = match class.is_urgent() {
+            true => None,
+            false => Some(self.admit_background_get(&range).await),
         };
         let (client, cluster_id) = (service.client.clone(), self.cluster_id);
         let get_range = GetRange::Bounded(range.clone());
@@ -393,6 +390,21 @@ impl PackStore {
         service.single_flight.join_or_start(pack, range, may_reuse, class, fetch).await
     }
 
+    async fn admit_background_get(&self, range: &Range<u64>) -> Permit {
+        let cost =
+            (range.end - range.start).clamp(MIN_BACKGROUND_GET_BYTES, GET_LIMITS.max_range_bytes);
+        self.client.admission.admit_step(Resource::BackgroundArchiveReads, FlowId::NODE, cost).await
+    }
+
+    fn create_checksum_error(&self, pack: PackId, extent: Extent, actual: u32) -> StorageError {
+        let Extent { offset, size, checksum } = extent;
+        StorageError::Corrupt(format!(
+            "the {size} bytes at offset {offset} of pack {} have checksum {actual:#010x}, \
+             expected {checksum:#010x}",
+            format_pack_path(self.cluster_id, pack)
+        ))
+    }
+
     fn extract_payload(
         &self,
         pack: PackId,
@@ -403,11 +415,7 @@ impl PackStore {
         let data = &fetched.data[(offset - fetched.offset) as usize..][..size as usize];
         let actual = compute_checksum(data);
         if actual != checksum {
-            return Err(StorageError::Corrupt(format!(
-                "the {size} bytes at offset {offset} of pack {} have checksum {actual:#010x}, \
-                 expected {checksum:#010x}",
-                format_pack_path(self.cluster_id, pack)
-            )));
+            return Err(self.create_checksum_error(pack, extent, actual));
         }
         Ok(fetched.data.slice_ref(data))
     }

@@ -3,7 +3,6 @@
 //! The body also follows the I/O scheduler, which protects the clients of the node, not the archive: a pack
 //! would otherwise occupy a worker thread and the network in one burst. See `journal/design/wave.md`.
 
-use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -19,47 +18,39 @@ use tokio::time::Instant;
 
 use super::retry::Progress;
 use crate::scheduler::{Budget, CHUNK_BYTES, Scheduler};
+use crate::tasks::is_background_thread;
 
 /// The request extension that selects pacing.
 #[derive(Clone)]
 pub(super) struct UploadPacing(pub Arc<Scheduler>);
 
-/// Sends the requests with a [`Progress`] extension through `upload_client`, and all others through a client of `connector`.
-#[derive(Debug)]
-pub(super) struct UploadConnector<C> {
-    pub connector: C,
-    pub upload_client: reqwest::Client,
+/// The HTTP clients of one service. It streams the body of each request with a [`Progress`] extension.
+///
+/// A connection stays on the thread that has opened it. So the background thread has its own client, and
+/// its transfers neither run on a foreground thread nor delay the read of a client.
+#[derive(Clone, Debug)]
+pub(super) struct HttpClients {
+    pub foreground: reqwest::Client,
+    pub background: reqwest::Client,
 }
 
-impl<C: HttpConnector> HttpConnector for UploadConnector<C> {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let (client, upload_client) =
-            (self.connector.connect(options)?, self.upload_client.clone());
-        Ok(HttpClient::new(UploadService { client, upload_client }))
-    }
-}
-
-struct UploadService {
-    client: HttpClient,
-    upload_client: reqwest::Client,
-}
-
-impl fmt::Debug for UploadService {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.client.fmt(formatter)
+impl HttpConnector for HttpClients {
+    fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
     }
 }
 
 #[async_trait]
-impl HttpService for UploadService {
+impl HttpService for HttpClients {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let client = if is_background_thread() { &self.background } else { &self.foreground };
         let Some(progress) = request.extensions_mut().remove::<Progress>() else {
-            return self.client.execute(request).await;
+            return client.call(request).await;
         };
         let scheduler = request.extensions_mut().remove().map(|UploadPacing(scheduler)| scheduler);
         let (head, body) = request.into_parts();
         let send_request = async {
-            let request = self.upload_client.request(head.method, head.uri.to_string());
+            let request = client.request(head.method, head.uri.to_string());
             let body = reqwest::Body::wrap_stream(stream_body(body, scheduler, progress));
             let response = request.headers(head.headers).body(body).send().await?;
             let (status, headers) = (response.status(), response.headers().clone());

@@ -1,6 +1,7 @@
 //! A local copy is dropped only after the right archive has returned the same bytes.
 
 mod missing_markers;
+mod pipelines;
 mod read_backs;
 mod stored_packs;
 

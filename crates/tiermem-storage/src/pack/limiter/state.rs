@@ -40,9 +40,10 @@ impl Lane {
 
     pub const fn get_max_connections(self) -> usize {
         match self {
-            Self::ClientRead => 128,
+            // Scattered files of 167 kB need up to 833 GETs a second for 139 MB/s, and each takes over 100 ms.
+            Self::ClientRead | Self::BackgroundRead => 128,
             Self::Control => 64,
-            Self::BackgroundRead | Self::BackgroundWrite => 32,
+            Self::BackgroundWrite => 32,
         }
     }
 
