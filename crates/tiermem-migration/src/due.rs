@@ -36,6 +36,8 @@ const JOB_LIMITS: JobLimits = JobLimits { bytes: 64 * PACK_BYTES, job_count: 16_
 const MIN_SORTED_BYTES: u64 = 4 * PACK_BYTES;
 /// The status counts at most this many due groups of a shard.
 const MAX_COUNTED_GROUPS: usize = 1 << 16;
+/// Within a pass, the status counts a backlog above `PAGE_LENGTH` groups only once in this time.
+const BACKLOG_COUNT_INTERVAL: Duration = Duration::from_secs(10);
 const STATUS_LOOKAHEAD: Duration = Duration::from_secs(60);
 /// A fingerprint covers at most this many due groups. With more, it would miss a new one.
 const MAX_BLOCKED_GROUP_COUNT: usize = 1024;
@@ -47,6 +49,9 @@ pub(crate) struct Demoter {
     upload_batcher: tokio::sync::Mutex<UploadBatcher>,
     /// The applied index at which a status last found no due group, and the time until which none is due.
     undue_position: Mutex<(u64, AgingTime)>,
+    /// During a pass: the time and the result of the latest count of pending migrations, minus those that
+    /// have ended since.
+    backlog: Mutex<Option<(Instant, u64)>>,
     /// How often [`Self::adopt_policy`] has changed the thresholds.
     policy_change_count: AtomicU64,
 }
@@ -56,6 +61,7 @@ impl Demoter {
         Self {
             upload_batcher: Default::default(),
             undue_position: Default::default(),
+            backlog: Default::default(),
             policy_change_count: Default::default(),
             engine,
             attempt_runner,
@@ -123,8 +129,10 @@ impl Demoter {
     /// Returns whether it has left nothing due.
     async fn process_due_groups(&self) -> Result<bool> {
         let (sender, receiver) = mpsc::channel(1);
+        *self.backlog.lock() = Some((Instant::now(), 0));
         let (has_no_promotion, are_jobs_complete) =
             futures::join!(self.scan_due_groups(sender), self.run_due_batches(receiver));
+        *self.backlog.lock() = None;
         Ok(has_no_promotion? && are_jobs_complete)
     }
 
@@ -138,7 +146,14 @@ impl Demoter {
         };
         stream::poll_fn(|context| batches.poll_recv(context))
             .then(acquire_slot)
-            .map(|(jobs, copy_slot)| self.attempt_runner.run_batch_in_slot(jobs, copy_slot))
+            .map(|(jobs, copy_slot)| {
+                let job_count = jobs.len() as u64;
+                self.attempt_runner.run_batch_in_slot(jobs, copy_slot).inspect(move |_| {
+                    if let Some((_, count)) = &mut *self.backlog.lock() {
+                        *count = count.saturating_sub(job_count);
+                    }
+                })
+            })
             .buffer_unordered(ATTEMPT_CONCURRENCY)
             .fold(true, |is_complete, remainder| async move { is_complete && remainder.is_empty() })
             .await
@@ -346,14 +361,33 @@ impl Demoter {
     }
 
     pub(crate) fn count_pending_migrations(&self) -> Result<u64> {
+        let is_usable = |(time, count): &(Instant, u64)| {
+            *count > PAGE_LENGTH as u64 && time.elapsed() < BACKLOG_COUNT_INTERVAL
+        };
+        let backlog = self.backlog.lock().filter(is_usable);
+        let count = match backlog {
+            Some((_, count)) => count,
+            None => {
+                let count = self.count_due_and_running_groups()?;
+                self.backlog
+                    .lock()
+                    .iter_mut()
+                    .for_each(|backlog| *backlog = (Instant::now(), count));
+                count
+            }
+        };
+        let queued_count =
+            self.engine.compactions.count_groups() + self.engine.pack_rewrites.count_groups();
+        Ok(count + queued_count as u64)
+    }
+
+    fn count_due_and_running_groups(&self) -> Result<u64> {
         let due = self.list_counted_due_groups()?;
         let mut running: BTreeSet<GroupKey> =
             self.engine.claims.lock().list_groups().into_iter().collect();
         for (_, group) in &due {
             running.remove(group);
         }
-        let queued_count =
-            self.engine.compactions.count_groups() + self.engine.pack_rewrites.count_groups();
-        Ok((due.len() + running.len() + queued_count) as u64)
+        Ok((due.len() + running.len()) as u64)
     }
 }
