@@ -30,8 +30,9 @@ use crate::{Context, Job};
 /// The size of a full pack, and of a full batch of jobs.
 pub const PACK_BYTES: u64 = 16 << 20;
 /// The changes at which an entry takes no further group. Every replica applies an entry in one
-/// step, during which it confirms no read; see `journal/design/wave.md`.
-const ENTRY_CHANGE_COUNT: usize = 12;
+/// step, during which it serves no read. With fewer, their replication costs more than their rows; see
+/// `journal/design/pipelined-migration.md`.
+const ENTRY_CHANGE_COUNT: usize = 40;
 /// The same while copies on a lost node are replaced. An attempt commits one entry at a time, so this
 /// count bounds the repair of small payloads; see `journal/design/parallel-repair.md`.
 const LOSS_ENTRY_CHANGE_COUNT: usize = 96;

@@ -18,6 +18,8 @@ use crate::offload::{JobStatus, OffloadedJob};
 
 /// Bounds the time for which applying blocks the event loop.
 const MAX_DEFERRED_COMMANDS: usize = 32;
+/// The same for larger commands, such as those of migrations. It is about the size of that many commits.
+const MAX_DEFERRED_BYTES: usize = 8 << 10;
 /// A follower offloads a batch from this encoded size on. A smaller one takes about as long as the
 /// two thread wake-ups.
 const MIN_OFFLOADED_BYTES: usize = 1 << 10;
@@ -78,7 +80,10 @@ impl HostedReplica {
             let (is_due, command_count) =
                 (Instant::now() >= self.next_apply_time, self.deferred_commands.len());
             let Some(mut batch) = batch else {
-                if !is_due && command_count < MAX_DEFERRED_COMMANDS {
+                if !is_due
+                    && command_count < MAX_DEFERRED_COMMANDS
+                    && self.count_deferred_bytes() < MAX_DEFERRED_BYTES
+                {
                     return true;
                 }
                 if !self.should_offload_commands(host) {
@@ -104,12 +109,15 @@ impl HostedReplica {
         true
     }
 
+    fn count_deferred_bytes(&self) -> usize {
+        self.deferred_commands.iter().map(|command| command.data.len()).sum()
+    }
+
     fn should_offload_commands(&self, host: &ReplicaHost) -> bool {
-        let size_bytes: usize = self.deferred_commands.iter().map(|c| c.data.len()).sum();
         // Each step of the merge of inherited rows changes the layers, which would discard the batch.
         self.has_data()
             && !self.row.layers.has_base()
-            && size_bytes >= MIN_OFFLOADED_BYTES
+            && self.count_deferred_bytes() >= MIN_OFFLOADED_BYTES
             && self.deferred_commands.len() < MAX_OFFLOAD_BACKLOG
             // The write of an offloaded batch misses the CPU cache for the rows that its job has read.
             && !host.is_cpu_bound()
