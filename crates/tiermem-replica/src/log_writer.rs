@@ -268,7 +268,10 @@ pub(crate) async fn run_log_maintenance(host: Arc<ReplicaHost>) -> Result<()> {
 pub(crate) async fn run_index_flusher(host: Arc<ReplicaHost>) -> Result<()> {
     let (index, scheduler) =
         (host.member.environment.index.clone(), host.segments.scheduler().clone());
-    host.member.environment.tasks.spawn(async move { index.run_pacer(&scheduler).await });
+    host.member
+        .environment
+        .tasks
+        .spawn_background(async move { index.run_pacer(&scheduler).await });
     let (mut flushed_indexes, mut flushed_map_version) = (Vec::new(), 0);
     loop {
         let is_large = host.member.environment.index.disk_bytes() >= LARGE_INDEX_BYTES;

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use tiermem_admission::TaskGroup;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::thread_priority::lower_thread_priority;
 use crate::{StorageError, Workers};
@@ -112,6 +113,20 @@ impl Tasks {
             Some(runtimes) => drop(runtimes.background.spawn(self.bind(future))),
             None => self.spawn(future),
         }
+    }
+
+    /// Runs `future` where [`Self::spawn_background`] would, and returns its result. It is cancelled with the caller.
+    pub(crate) async fn run_in_background<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = Result<T, StorageError>> + Send + 'static,
+    ) -> Result<T, StorageError> {
+        let Some(runtimes) = self.runtimes.as_ref().filter(|_| !is_background_thread()) else {
+            return future.await;
+        };
+        let result = AbortOnDropHandle::new(runtimes.background.spawn(future)).await;
+        result.map_err(|error| {
+            StorageError::Unavailable(format!("a background task failed: {error}"))
+        })?
     }
 
     /// Runs CPU-bound `work` on a thread of a lower priority. It completes even if the future is dropped.

@@ -135,8 +135,6 @@ impl Task {
         !matches!(
             self,
             Self::Touches
-                | Self::NvmePromotion
-                | Self::DramPromotion
                 | Self::DramEntries
                 | Self::Housekeeping
                 | Self::DramTargets

@@ -133,18 +133,25 @@ impl SegmentFiles {
             let read = self.disk.read(name, offset, length as usize);
             return self.scheduler.run_foreground(LatencyClass::Read, length, read).await;
         }
-        let end = offset + length;
-        let chunk_starts = (offset - offset % BLOCK_BYTES..end).step_by(CHUNK_BYTES as usize);
-        let reads = chunk_starts.map(|aligned_start| {
-            let start = aligned_start.max(offset);
-            let chunk_bytes = end.min(aligned_start + CHUNK_BYTES) - start;
-            let read = self.disk.read(name, start, chunk_bytes as usize);
-            self.scheduler.run_chunk(priority, chunk_bytes, read)
-        });
-        let reads: Vec<_> = reads.collect();
-        let mut chunks: Vec<_> =
-            stream::iter(reads).buffered(CHUNK_CONCURRENCY).try_collect().await?;
-        Ok(if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() })
+        let (disk, scheduler, end) = (self.disk.clone(), self.scheduler.clone(), offset + length);
+        let read_chunks = async move {
+            let chunk_starts = (offset - offset % BLOCK_BYTES..end).step_by(CHUNK_BYTES as usize);
+            let reads = chunk_starts.map(|aligned_start| {
+                let start = aligned_start.max(offset);
+                let chunk_bytes = end.min(aligned_start + CHUNK_BYTES) - start;
+                scheduler.run_chunk(
+                    priority,
+                    chunk_bytes,
+                    disk.read(name, start, chunk_bytes as usize),
+                )
+            });
+            let reads: Vec<_> = reads.collect();
+            let mut chunks: Vec<_> =
+                stream::iter(reads).buffered(CHUNK_CONCURRENCY).try_collect().await?;
+            Ok(if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() })
+        };
+        // The scheduler admits one chunk at a time, so none may wait for a busy foreground thread.
+        self.tasks.run_in_background(read_chunks).await
     }
 
     /// Writes and syncs one frame. `is_overwrite` says that its range has been written before.

@@ -172,7 +172,9 @@ impl SegmentStore {
             }
         });
         let segment_bytes = options.compute_segment_bytes();
-        let writers = std::array::from_fn(|_| Writer::spawn(&files, segment_bytes));
+        let writers = std::array::from_fn(|index| {
+            Writer::spawn(&files, segment_bytes, index == part::BACKGROUND_WRITER)
+        });
         Ok(Arc::new(Self { files, node: options.node, segment_bytes, writers }))
     }
 

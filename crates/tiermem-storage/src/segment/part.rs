@@ -8,7 +8,7 @@ use crate::scheduler::Priority;
 
 /// One foreground writer for each `Lifetime`, and the background writer.
 pub(super) const WRITER_COUNT: usize = 4;
-const BACKGROUND_WRITER: usize = 3;
+pub(super) const BACKGROUND_WRITER: usize = 3;
 
 /// Payloads of one call that are stored consecutively in one batch.
 #[derive(Default)]

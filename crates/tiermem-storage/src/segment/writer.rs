@@ -101,7 +101,11 @@ pub(super) struct Writer {
 impl Writer {
     /// Starts a writer, which runs until the node stops or the sender is dropped. The channel is
     /// bounded by the callers, each of which queues a few parts.
-    pub fn spawn(files: &Arc<SegmentFiles>, segment_bytes: u64) -> mpsc::UnboundedSender<Message> {
+    pub fn spawn(
+        files: &Arc<SegmentFiles>,
+        segment_bytes: u64,
+        is_background: bool,
+    ) -> mpsc::UnboundedSender<Message> {
         let (sender, receiver) = mpsc::unbounded_channel();
         let writer = Self {
             files: files.clone(),
@@ -113,7 +117,10 @@ impl Writer {
             last_close: None,
             last_write_time: Instant::now(),
         };
-        files.tasks.spawn(writer.run(receiver));
+        match is_background {
+            true => files.tasks.spawn_background(writer.run(receiver)),
+            false => files.tasks.spawn(writer.run(receiver)),
+        }
         sender
     }
 
