@@ -98,6 +98,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [I/O scheduler](design/io-scheduler.md)
 - [Where the time goes](design/where-the-time-goes.md)
 - [The benchmark of a cooling wave, and its baseline](design/cooling-wave-benchmark.md)
+- [Pipelined read-backs, large groups and promotions](design/pipelined-migration.md)
 - [Demotion waves](design/wave.md)
 - [What slow commits wait for in a wave](design/wave-stalls.md)
 - [A wave on a disk that stalls in episodes](design/wave-write-cache.md)

@@ -10,7 +10,7 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 | Classes | One [limiter](../design/archive-limiter.md) for each service: reads of clients, control requests, promotion (also moves and deletions), repair (also space relief, backups and the rebuild of an active namespace), rebuild, upload, scrub. The first two wait only for a connection. Each later one yields for 2 s to the one before. |
 | Window | Background reads and writes each have a window in bytes, with 256 KiB for each request. It starts at 4 MiB, and doubles in each round trip without delay. Four promotions always run. |
 | Congestion | 503 or 429, or a round trip in which every request, or every read of a client, takes over twice the fastest of its size plus 50 ms. It shrinks the window, and below one request adds a pause of up to 16 s. The pause ends within 4.5 s of the last such signal. |
-| Connections | For each service 128 reads of clients, 64 control requests, 32 background reads and 32 writes; 16 of a kind that has had no answer for 2 s. For all services 256 reads of clients and 128 background requests. |
+| Connections | For each service 128 reads of clients, 64 control requests, 128 background reads and 32 writes; 16 of a kind that has had no answer for 2 s. For all services 256 reads of clients and 256 background requests. The background thread has its own connections. |
 | Background reads | At most 128 MiB in flight on each node |
 | Budget | 50 tokens for each service. An answer adds one, and so does each second. A retry takes one, and a hedge ten. |
 | Hedging | A read of a client sends a second GET after twice the recent median latency, or the p90 if that is higher, unless the latest read of the service was slow. |
@@ -43,6 +43,9 @@ By default a PUT carries `x-amz-checksum-crc64nvme`. The service must have store
 A new pack is read back before it replaces a local copy, unless the service proves that it verifies checksums. For that, it must return the checksum of
 the pack, and must have refused a PUT of `CLUSTER_ID/checksum-probe` with a wrong checksum in the last ten minutes. The node then checks only the size of
 the stored pack. The bundled service gives that proof.
+
+Before a warm payload loses its local copy, its archive copy is [read back](../design/pipelined-migration.md): after a marker, and between two checks of its service for each pack. A GET has up to 2 MiB,
+and spans gaps of up to 32 KiB, and the shortest further ones up to a fifth of the payload bytes. A node reads back 160 MiB of payloads at a time, with four GETs for each pack.
 
 409 or 412 to a PUT: An earlier attempt may have succeeded, so the node compares the footer of the object.
 

@@ -105,7 +105,7 @@ import: to the archive, back by a scan, and out again from probation.
 ## Migration steps
 
 Demotion, promotion, repair, drain and compaction are the same steps with different target copies.
-One attempt carries up to 512 groups or 16 MiB, or one larger group.
+One attempt carries up to 512 groups or 16 MiB, or one larger group. Groups that only need a read-back run in the order of their packs, in up to 24 attempts of a shard.
 
 1. **Begin.** An entry gives the groups a new epoch, which fences earlier attempts.
 2. **Copy.** The payloads as of one version go into a pack, each group contiguous, or into segments.
@@ -115,7 +115,8 @@ One attempt carries up to 512 groups or 16 MiB, or one larger group.
    vectors, which the writer is likely to replace again. Skipped and later payloads keep their three
    local copies, so writers neither pause nor delay the cutover.
 4. **Cut over.** One entry adds the new locations, sets the tier and drops the old copies. A group
-   with 1,024 payloads or 48 MiB to copy stages its new locations in earlier entries.
+   with 1,024 payloads or 48 MiB to copy stages its new locations in earlier entries. Up to ten of
+   those steps overlap, with 64 MiB in transfer.
 5. **Release.** Later entries drop the remaining old copies of a large group.
 
 An attempt can be abandoned at any step. A touch before the cutover turns a demotion into an upload

@@ -6,7 +6,7 @@ These are the internal rules and thresholds behind [Architecture](../../docs/int
 
 Requests, Raft and connections run on one thread, so that a hand-off between tasks wakes no other. While that thread would be over
 65% busy, or polls of over 10 ms take 2% of its time, all tasks and their sockets move to a pool of `--worker-threads`. They return once they use less than 85% of one thread there.
-The log, the index and migrations have their own threads. Another keeps 8 MiB of free heap memory resident, so that requests seldom wait for the fault of a huge page.
+The log, the index and migrations have their own threads; that of migrations also runs promotions and all paced requests to segments. Another keeps 8 MiB of free heap memory resident, so that requests seldom wait for the fault of a huge page.
 
 Large transfers and background work have their own peer connections. Each poll is charged to the tenant of its connection.
 

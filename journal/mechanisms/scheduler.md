@@ -8,7 +8,7 @@ These are the rules behind [the keys of `[scheduler]`](../../docs/reference/conf
 
 ## The rate
 
-Background bytes each second on one disk, with charges for CPU work. Uploads, file deletion, the index changes of compaction and all other index changes each follow the same rate with their own budget. A log entry is [charged](../design/background-charges.md) for itself, for each group and for each payload row. At least 1 MB. Higher finishes sooner and raises recall p99.
+Background bytes each second on one disk, with charges for CPU work. Uploads, read-backs, file deletion, the index changes of compaction and all other index changes each follow the same rate with their own budget. A log entry is [charged](../design/background-charges.md) for itself, for each group and for each payload row. At least 1 MB. Higher finishes sooner and raises recall p99.
 
 ## The reserve of compaction
 
