@@ -333,16 +333,23 @@ impl PayloadStore {
             {
                 hedge_delay = hedge_delay.max(HEDGE_RETRY_INTERVAL);
                 continue;
+            } else {
+                self.record_late_holders(shard, first_holders, &pending_holders);
             }
             let next_holder = holders.next();
             pending_holders.extend(next_holder);
             requests.extend(next_holder.map(start_copy));
         }
-        if first_holders.iter().any(|holder| pending_holders.contains(holder)) {
-            shard.has_late_holder.store(true, Ordering::Relaxed);
-        }
         self.hedging.record_latency(Transfer::Write, bytes, start_time.elapsed());
         Ok(locations)
+    }
+
+    /// Keeps later copies and entries from waiting for the `first_holders` that a hedge is replacing.
+    fn record_late_holders(&self, shard: &Shard, first_holders: &[NodeId], pending: &[NodeId]) {
+        for holder in first_holders.iter().filter(|holder| pending.contains(holder)) {
+            self.member.peer_latencies.record_late_write(*holder);
+            shard.has_late_holder.store(true, Ordering::Relaxed);
+        }
     }
 
     /// A write that replaces one to an unresponsive holder needs no budget, because it adds no

@@ -21,6 +21,7 @@ impl LatencySamples {
 
     pub fn record_acknowledgement(&mut self, from: NodeId, index: u64, member: &Member) {
         for (_, (_, send_time)) in self.0.extract_if(from..=from, |_, sample| sample.0 <= index) {
+            member.peer_latencies.record_acknowledgement(from);
             record_sample(member, from, send_time);
         }
     }

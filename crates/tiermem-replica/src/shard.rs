@@ -90,8 +90,8 @@ pub struct Shard {
     pub load: LoadSampler,
     /// The linearizable reads and the proposals since this replica was opened.
     pub request_count: AtomicU64,
-    /// A hedge has replaced a holder of new copies. That node may also be a preferred voter, so the next
-    /// proposals go to all voters without a hedge delay of their own.
+    /// A hedge has replaced a holder of new copies. That node may also be a preferred voter, so the voters
+    /// are ranked again before the next proposal.
     pub has_late_holder: AtomicBool,
     pub(crate) inbox: Inbox,
     pub(crate) index: Arc<dyn Index>,

@@ -27,17 +27,11 @@ pub(crate) struct Waiters<T> {
     hedge_delay: HedgeDelay,
     /// The latest hedge has covered the waiters up to this position.
     hedged_position: u64,
-    skips_hedge_delay: bool,
 }
 
 impl<T> Default for Waiters<T> {
     fn default() -> Self {
-        Self {
-            queue: VecDeque::new(),
-            hedge_delay: HedgeDelay::default(),
-            hedged_position: 0,
-            skips_hedge_delay: false,
-        }
+        Self { queue: VecDeque::new(), hedge_delay: HedgeDelay::default(), hedged_position: 0 }
     }
 }
 
@@ -68,23 +62,17 @@ impl<T> Waiters<T> {
         self.hedge_delay.get_delay()
     }
 
-    /// Makes the next hedge due as soon as it has a waiter.
-    pub fn skip_next_hedge_delay(&mut self) {
-        self.skips_hedge_delay = true;
-    }
-
     /// When the oldest waiter that no hedge has covered is late.
     pub fn get_hedge_time(&self) -> Option<Instant> {
         let index = self.queue.partition_point(|waiter| waiter.position <= self.hedged_position);
-        let delay = if self.skips_hedge_delay { Duration::ZERO } else { self.get_hedge_delay() };
-        Some(self.queue.get(index)?.start_time + delay)
+        Some(self.queue.get(index)?.start_time + self.get_hedge_delay())
     }
 
     /// Returns whether a hedge is due. If so, it counts for all current waiters.
     pub fn take_due_hedge(&mut self, now: Instant) -> bool {
         let is_due = self.get_hedge_time().is_some_and(|time| time <= now);
         if let Some(newest) = self.queue.back().filter(|_| is_due) {
-            (self.hedged_position, self.skips_hedge_delay) = (newest.position, false);
+            self.hedged_position = newest.position;
         }
         is_due
     }

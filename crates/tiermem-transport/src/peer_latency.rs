@@ -3,7 +3,7 @@
 //! A sample is the time from an append to its acknowledgement, so it covers the network, the CPU and
 //! the disk of the peer. Lazy voters get appends too, so a slow peer is measured until it recovers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,20 +18,40 @@ const MIN_EXCESS: Duration = Duration::from_millis(1);
 
 /// The moving average of the latency of each peer.
 #[derive(Default)]
-pub struct PeerLatencies(Mutex<BTreeMap<NodeId, Duration>>);
+pub struct PeerLatencies {
+    averages: Mutex<BTreeMap<NodeId, Duration>>,
+    /// The peers that have acknowledged no append since a hedge has replaced them.
+    late_peers: Mutex<BTreeSet<NodeId>>,
+}
 
 impl PeerLatencies {
     /// Adds a sample of the time that `peer` took to acknowledge an append.
     pub fn record_latency(&self, peer: NodeId, latency: Duration) {
-        let mut averages = self.0.lock();
+        let mut averages = self.averages.lock();
         let average = averages.entry(peer).or_insert(latency);
         *average = average.mul_f64(1.0 - SAMPLE_WEIGHT) + latency.mul_f64(SAMPLE_WEIGHT);
     }
 
-    /// Moves the slow ones of `peers` to the end, the slowest last. The others keep their order, so
-    /// that not all leaders prefer the same two nodes.
+    /// Ranks `peer` last until its next acknowledgement. Its average would rise only after several ticks.
+    pub fn record_late_write(&self, peer: NodeId) {
+        self.late_peers.lock().insert(peer);
+    }
+
+    /// Records that `peer` has stored an append.
+    pub fn record_acknowledgement(&self, peer: NodeId) {
+        self.late_peers.lock().remove(&peer);
+    }
+
+    /// Moves the slow ones of `peers` to the end, the slowest last, and the late ones after those. The
+    /// others keep their order, so that not all leaders prefer the same two nodes.
     pub fn move_slow_peers_last(&self, peers: &mut [NodeId]) {
-        let averages = self.0.lock();
+        self.sort_by_excess_latency(peers);
+        let late_peers = self.late_peers.lock();
+        peers.sort_by_key(|peer| late_peers.contains(peer));
+    }
+
+    fn sort_by_excess_latency(&self, peers: &mut [NodeId]) {
+        let averages = self.averages.lock();
         let mut latencies: Vec<_> = peers.iter().filter_map(|peer| averages.get(peer)).collect();
         latencies.sort_unstable();
         let Some(quorum_latency) = latencies.get(1) else { return };
@@ -43,6 +63,20 @@ impl PeerLatencies {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn late_peer_is_last_until_its_next_acknowledgement() {
+        let latencies = PeerLatencies::default();
+        let rank_peers = || {
+            let mut peers = [1, 2, 3, 4].map(NodeId);
+            latencies.move_slow_peers_last(&mut peers);
+            peers.map(|peer| peer.0)
+        };
+        latencies.record_late_write(NodeId(1));
+        assert_eq!(rank_peers(), [2, 3, 4, 1]);
+        latencies.record_acknowledgement(NodeId(1));
+        assert_eq!(rank_peers(), [1, 2, 3, 4]);
+    }
 
     #[test]
     fn only_relatively_slow_peers_move() {

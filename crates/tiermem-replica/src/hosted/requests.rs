@@ -51,6 +51,12 @@ impl HostedReplica {
     /// Appends the queued proposals as one batch.
     pub fn submit_proposals(&mut self, host: &ReplicaHost) {
         self.observe_term(host);
+        if self.queued_proposals.is_empty() && self.resume_commands.is_empty() {
+            return;
+        }
+        if self.shard.has_late_holder.swap(false, Ordering::Relaxed) {
+            self.update_preferred_quorum(host);
+        }
         let (commands, mut replies): (Vec<_>, Vec<_>) = self.queued_proposals.drain(..).unzip();
         if is_planted(Bug::ReversedBatchReplies) && replies.len() >= 16 {
             replies.reverse();
@@ -62,9 +68,6 @@ impl HostedReplica {
         .map(|index| index + resume_count);
         if first_index.is_some() {
             self.resume_commands.clear();
-        }
-        if !replies.is_empty() && self.shard.has_late_holder.swap(false, Ordering::Relaxed) {
-            self.proposals.skip_next_hedge_delay();
         }
         let other_leader = self.replica.leader().filter(|leader| *leader != host.member.id);
         for (offset, reply) in (0..).zip(replies) {
