@@ -9,7 +9,10 @@ use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api, limits};
 use tiermem_replica::Shard;
-use tiermem_shard::{Command, Outcome, Receipt, RequestKey, WriteGuard, WriteOutcome, query};
+use tiermem_shard::{
+    Command, Outcome, Receipt, RequestKey, WriteGuard, WriteOutcome, check_entry_version,
+    encode_entry, query,
+};
 
 use super::caller::{Caller, TenantScope};
 use crate::node::Node;
@@ -95,6 +98,7 @@ async fn check_request_age(node: &Node, request: api::RequestId) -> Result<()> {
     Err(error)
 }
 
+/// Proposes `command`, which has the ID `request`, in `shard`.
 pub(super) async fn propose_write(
     node: &Arc<Node>,
     shard: &Shard,
@@ -106,21 +110,24 @@ pub(super) async fn propose_write(
 ) -> Result<WriteOutcome> {
     let _timer = begin_stage(Stage::Replicate);
     check_request_age(node, request).await?;
-    match node
-        .propose_following_split(shard, shard_version, command, attachment, scope.token_id)
-        .await
-        .map_err(|error| error.with_request_id(request))?
-    {
-        Outcome::Write(WriteOutcome::Refused(mut error)) => {
-            if error.kind() == ErrorKind::RequestExpired {
-                error.detail.cluster_time_us =
-                    error.detail.cluster_time_us.max(node.member.get_request_time_us());
-            }
-            Err(error)
-        }
-        Outcome::Write(outcome) => Ok(outcome),
+    let add_request_id = |error: Error| error.with_request_id(request);
+    check_entry_version(command, shard_version).map_err(add_request_id)?;
+    let proposal =
+        node.propose_with_token(shard, encode_entry(command), attachment, scope.token_id);
+    match proposal.await.map_err(add_request_id)? {
+        Outcome::Write(outcome) => check_outcome(node, outcome),
         other => Err(Error::internal(format!("a write had the outcome {other:?}"))),
     }
+}
+
+/// Converts a refusal to its error.
+pub(super) fn check_outcome(node: &Node, outcome: WriteOutcome) -> Result<WriteOutcome> {
+    let WriteOutcome::Refused(mut error) = outcome else { return Ok(outcome) };
+    if error.kind() == ErrorKind::RequestExpired {
+        error.detail.cluster_time_us =
+            error.detail.cluster_time_us.max(node.member.get_request_time_us());
+    }
+    Err(error)
 }
 
 pub(crate) async fn delete_namespace(

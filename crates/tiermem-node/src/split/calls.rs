@@ -172,7 +172,7 @@ impl Node {
     }
 
     /// Applies a write in the shard that owns `key`, and returns the end of its range too.
-    async fn write_to_owner(
+    pub(crate) async fn write_to_owner(
         &self,
         key: &Bytes,
         command: &Command,
@@ -198,36 +198,6 @@ impl Node {
         };
         let reply = reply.map_err(|error| Error::new(ErrorKind::OutcomeUnknown, error.message))?;
         Ok((reply.result, reply.end))
-    }
-
-    /// Proposes `command` in `shard`. A commit whose group has moved to a child follows it, because
-    /// the child accepts the same payload copies, and a client may be unable to send them again.
-    /// An `attachment` cannot follow.
-    pub(crate) async fn propose_following_split(
-        &self,
-        shard: &Shard,
-        shard_version: ClusterVersion,
-        command: &Command,
-        attachment: Bytes,
-        token_id: Option<TokenId>,
-    ) -> Result<Outcome> {
-        check_entry_version(command, shard_version)?;
-        let entry = encode_entry(command);
-        let has_copies = attachment.is_empty();
-        let outcome = self.propose_with_token(shard, entry, attachment, token_id).await?;
-        let group = match command {
-            Command::Commit(commit) if has_copies => &commit.group,
-            _ => return Ok(outcome),
-        };
-        match &outcome {
-            Outcome::Write(WriteOutcome::Refused(error))
-                if error.kind() == ErrorKind::NotLeader =>
-            {
-                let key = Bytes::copy_from_slice(group.as_bytes());
-                Ok(Outcome::Write(Box::pin(self.write_to_owner(&key, command, token_id)).await?.0))
-            }
-            _ => Ok(outcome),
-        }
     }
 
     /// Applies a write to a whole namespace, which its `first_shard` has applied, in its other shards.

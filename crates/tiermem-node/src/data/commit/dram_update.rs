@@ -1,7 +1,7 @@
 //! Writes an applied commit through to the DRAM tier of the leader.
 
-use tiermem_proto::AgingTime;
-use tiermem_shard::WriteOutcome;
+use tiermem_proto::{AgingTime, PayloadId};
+use tiermem_shard::Receipt;
 use tiermem_storage::Payload;
 
 use super::CommitTarget;
@@ -16,12 +16,14 @@ pub(super) struct DramUpdate {
 }
 
 impl DramUpdate {
-    /// Changes the tier if the entry with `outcome` has applied the commit.
-    pub fn run_after_apply(&mut self, target: &CommitTarget, outcome: &WriteOutcome) {
-        let CommitTarget { node, shard, group, .. } = target;
-        let WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } = outcome else {
-            return;
-        };
+    /// Changes the tier. The other parameters are the fields of `WriteOutcome::Applied`.
+    pub fn run_after_apply(
+        self,
+        CommitTarget { node, shard, group, .. }: &CommitTarget,
+        receipt: &Receipt,
+        is_new_group: bool,
+        dropped_payloads: &[PayloadId],
+    ) {
         if self.deletes_group
             && let Some(copies) = node.store.dram.take_group(group)
         {
@@ -32,9 +34,9 @@ impl DramUpdate {
             && self.is_touch
             && let Ok(leadership) = node.migrator.get_leadership(shard)
         {
-            let copies = self.cached.drain(..).map(|p| (p.id, p.data)).collect();
+            let copies = self.cached.into_iter().map(|p| (p.id, p.data)).collect();
             node.store.dram.insert(group, copies, self.now);
-            leadership.record_commit(group, *is_new_group, self.now);
+            leadership.record_commit(group, is_new_group, self.now);
         }
         node.store.dram.remove_payloads(group, dropped_payloads);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tiermem_admission::{FlowId, Resource};
+use tiermem_admission::{FlowId, Resource, Stage, begin_stage};
 use tiermem_holder::{Pin, get_copy_count};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::reach_failpoint;
@@ -21,13 +21,26 @@ use super::entry::create_commit;
 use super::fences::Fences;
 use super::values::Values;
 use super::{CommitTarget, RequestIdentity};
-use crate::data::write::{convert_receipt, propose_write};
+use crate::data::write::{check_outcome, convert_receipt, propose_write};
 
 const MAX_COPY_ROUNDS: usize = 3;
 /// After this many confirmations, a commit has no `observed_version`, so that deletions cannot starve it.
 const MAX_CONFIRMATION_COUNT: u32 = 4;
 /// A range deletion that takes longer waits for a quorum, and not for its scan.
 const MAX_SCAN_DURATION: Duration = Duration::from_secs(2);
+
+/// Why an attempt had no effect, although the next one may succeed.
+enum RetryReason {
+    /// The shard has refused the `observed_version` of a commit that its client can confirm.
+    OutdatedVersion { shard_version: u64 },
+    /// A split has moved the group, and an attachment cannot follow it.
+    MovedAttachment,
+    /// A split has moved the group. The child accepts the same payload copies, and a client may be unable
+    /// to send them again.
+    MovedGroup,
+    /// The holders of these segments have restarted, left or fenced them since the write.
+    StaleLocations(Vec<SegmentId>),
+}
 
 /// A commit that needs no further I/O before its proposal.
 pub(super) struct PreparedCommit<'a> {
@@ -42,6 +55,10 @@ pub(super) struct PreparedCommit<'a> {
     /// 0 if the client sends a refused commit again.
     confirmation_id: u64,
     confirmation_count: u32,
+    /// The attempts go to the current owner of the group instead of the shard of `target`.
+    is_forwarded: bool,
+    /// Without it, holders would release the unreferenced copies while stale ones are replaced.
+    pin: Option<Pin>,
 }
 
 impl<'a> PreparedCommit<'a> {
@@ -75,50 +92,90 @@ impl<'a> PreparedCommit<'a> {
             dram_update: DramUpdate { deletes_group, is_touch, cached, now },
             confirmation_id,
             confirmation_count: 0,
+            is_forwarded: false,
+            pin: None,
         })
     }
 
-    /// Proposes the entry again with new copies while the shard refuses some of its locations.
+    /// Proposes the entry until it has an outcome without a [`RetryReason`].
     pub async fn propose(mut self) -> Result<api::CommitResponse> {
-        let CommitTarget { node, shard, group, .. } = self.target;
-        let mut pin = None;
-        for _ in 0..MAX_COPY_ROUNDS {
-            let outcome = loop {
-                match self.propose_once().await {
-                    Err(error) if self.confirmation_id != 0 && error.detail.shard_version != 0 => {
-                        Box::pin(self.renew_observed_version(error.detail.shard_version)).await?;
-                    }
-                    outcome => break outcome,
-                }
-            };
-            let has_moved = |error: &Error| {
-                error.kind() == ErrorKind::NotLeader && !shard.owns(group.as_bytes())
-            };
-            if !self.attachment.is_empty() && outcome.as_ref().is_err_and(has_moved) {
-                Box::pin(self.replace_attachment()).await?;
-                continue;
-            }
-            match outcome? {
-                WriteOutcome::Applied { receipt, .. } => {
+        let CommitTarget { node, shard, .. } = self.target;
+        let mut copy_round_count = 0;
+        while copy_round_count < MAX_COPY_ROUNDS {
+            let reason = match self.run_attempt().await {
+                Ok(WriteOutcome::Applied { receipt, is_new_group, dropped_payloads }) => {
+                    reach_failpoint(node.member.id, "Commit.after_apply").await;
+                    let Self { dram_update, target, .. } = self;
+                    dram_update.run_after_apply(target, &receipt, is_new_group, &dropped_payloads);
                     reach_failpoint(node.member.id, "Commit.before_reply").await;
                     return Ok(convert_receipt(receipt));
                 }
-                WriteOutcome::Duplicate(receipt) => return Ok(convert_receipt(receipt)),
-                WriteOutcome::Refused(error) => return Err(error),
-                WriteOutcome::StaleLocations(stale) => {
-                    // Holders would release the unreferenced copies while the others are written.
-                    let payloads = list_payloads(&mut self.command);
-                    let locations = payloads.iter().flat_map(|payload| &payload.locations);
-                    let pin = pin.get_or_insert_with(|| Pin::new(&node.store, locations));
-                    for payload in payloads {
-                        Box::pin(replace_stale_copies(self.target, payload, &stale)).await?;
-                        pin.add(&payload.locations);
-                    }
-                    reach_failpoint(node.member.id, "Commit.after_new_copies").await;
+                Ok(WriteOutcome::Duplicate(receipt)) => return Ok(convert_receipt(receipt)),
+                Ok(WriteOutcome::StaleLocations(stale)) => RetryReason::StaleLocations(stale),
+                Ok(WriteOutcome::Refused(error)) | Err(error) => {
+                    self.find_retry_reason(&error).ok_or(error)?
                 }
-            }
+            };
+            copy_round_count += usize::from(matches!(
+                reason,
+                RetryReason::MovedAttachment | RetryReason::StaleLocations(_)
+            ));
+            Box::pin(self.prepare_retry(reason)).await?;
         }
         Err(Error::unavailable(format!("the holders of shard {} keep changing", shard.id)))
+    }
+
+    async fn run_attempt(&self) -> Result<WriteOutcome> {
+        let Self { target, version, request_id, command, attachment, .. } = self;
+        let CommitTarget { node, shard, group, scope } = target;
+        let write = async {
+            if self.is_forwarded {
+                return Box::pin(self.forward_to_owner()).await;
+            }
+            let attachment = attachment.clone();
+            propose_write(node, shard, *version, *scope, *request_id, command, attachment).await
+        };
+        if !self.needs_long_scan {
+            return write.await;
+        }
+        // One such entry is proposed at a time, so that other entries are applied between them.
+        let flow = FlowId::of_tenant(&group.decode_names()[0]);
+        let permit = node.store.admission.admit(Resource::DeletionScans, flow, 1).await?;
+        permit.run_work_with_limit(MAX_SCAN_DURATION, Box::pin(write)).await
+    }
+
+    async fn forward_to_owner(&self) -> Result<WriteOutcome> {
+        let CommitTarget { node, group, scope, .. } = self.target;
+        let (_timer, key) =
+            (begin_stage(Stage::Replicate), Bytes::copy_from_slice(group.as_bytes()));
+        let reply = node.write_to_owner(&key, &self.command, scope.token_id).await;
+        check_outcome(node, reply.map_err(|error| error.with_request_id(self.request_id))?.0)
+    }
+
+    fn find_retry_reason(&self, error: &Error) -> Option<RetryReason> {
+        let CommitTarget { shard, group, .. } = self.target;
+        if self.confirmation_id != 0 && error.detail.shard_version != 0 {
+            return Some(RetryReason::OutdatedVersion {
+                shard_version: error.detail.shard_version,
+            });
+        }
+        let has_moved = error.kind() == ErrorKind::NotLeader && !shard.owns(group.as_bytes());
+        (has_moved && !self.is_forwarded).then(|| match self.attachment.is_empty() {
+            true => RetryReason::MovedGroup,
+            false => RetryReason::MovedAttachment,
+        })
+    }
+
+    async fn prepare_retry(&mut self, reason: RetryReason) -> Result<()> {
+        match reason {
+            RetryReason::OutdatedVersion { shard_version } => {
+                self.renew_observed_version(shard_version).await?;
+            }
+            RetryReason::MovedAttachment => self.replace_attachment().await?,
+            RetryReason::MovedGroup => self.is_forwarded = true,
+            RetryReason::StaleLocations(stale) => self.replace_stale_locations(&stale).await?,
+        }
+        Ok(())
     }
 
     /// Waits until the client has observed `shard_version`, at which the shard has refused the commit.
@@ -146,38 +203,16 @@ impl<'a> PreparedCommit<'a> {
         Ok(())
     }
 
-    async fn propose_once(&mut self) -> Result<WriteOutcome> {
-        let outcome = match self.needs_long_scan {
-            true => Box::pin(self.propose_long_scan()).await,
-            false => self.propose_entry().await,
-        }?;
-        if let WriteOutcome::Applied { .. } = outcome {
-            reach_failpoint(self.target.node.member.id, "Commit.after_apply").await;
+    async fn replace_stale_locations(&mut self, stale: &[SegmentId]) -> Result<()> {
+        let (node, payloads) = (&self.target.node, list_payloads(&mut self.command));
+        let locations = payloads.iter().flat_map(|payload| &payload.locations);
+        let pin = self.pin.get_or_insert_with(|| Pin::new(&node.store, locations));
+        for payload in payloads {
+            replace_stale_copies(self.target, payload, stale).await?;
+            pin.add(&payload.locations);
         }
-        self.dram_update.run_after_apply(self.target, &outcome);
-        Ok(outcome)
-    }
-
-    async fn propose_entry(&self) -> Result<WriteOutcome> {
-        let CommitTarget { node, shard, scope, .. } = self.target;
-        propose_write(
-            node,
-            shard,
-            self.version,
-            *scope,
-            self.request_id,
-            &self.command,
-            self.attachment.clone(),
-        )
-        .await
-    }
-
-    /// Proposes one such entry at a time, so that other entries are applied between them.
-    async fn propose_long_scan(&self) -> Result<WriteOutcome> {
-        let CommitTarget { node, group, .. } = self.target;
-        let flow = FlowId::of_tenant(&group.decode_names()[0]);
-        let permit = node.store.admission.admit(Resource::DeletionScans, flow, 1).await?;
-        permit.run_work_with_limit(MAX_SCAN_DURATION, self.propose_entry()).await
+        reach_failpoint(node.member.id, "Commit.after_new_copies").await;
+        Ok(())
     }
 }
 
