@@ -8,6 +8,7 @@ mod core_quorum;
 mod early_apply;
 mod floor;
 mod flow;
+mod heartbeats;
 mod idle;
 mod output;
 mod preferred_quorum;
@@ -98,6 +99,7 @@ pub struct Replica {
     election_timeout: usize,
     timeouts: timeouts::Timeouts,
     next_transfer_tick: u64,
+    heartbeats: heartbeats::Heartbeats,
     idleness: idle::Idleness,
     reads: reads::Reads,
     preferred_quorum: preferred_quorum::PreferredQuorum,
@@ -131,7 +133,7 @@ impl Replica {
         let config = raft::Config {
             id: options.node.0.into(),
             applied: applied.index,
-            heartbeat_tick: HEARTBEAT_TICKS,
+            heartbeat_tick: 1,
             election_tick: ELECTION_TICKS.start,
             min_election_tick: ELECTION_TICKS.start,
             max_election_tick: ELECTION_TICKS.end,
@@ -163,6 +165,7 @@ impl Replica {
             tick_count: 0,
             timeouts: Default::default(),
             next_transfer_tick: 0,
+            heartbeats: Default::default(),
             idleness: idle::Idleness::default(),
             reads: Default::default(),
             preferred_quorum: Default::default(),
@@ -249,11 +252,12 @@ impl Replica {
         desired_voters: &[NodeId],
         count_zone_excess: &dyn Fn(&[NodeId]) -> usize,
     ) {
+        let is_performed = self.admit_tick(desired_voters) && !self.skip_lagging_tick();
+        self.tick_count += u64::from(is_performed);
         self.send_due_appends();
-        if !self.admit_tick(desired_voters) || self.skip_lagging_tick() {
+        if !is_performed {
             return;
         }
-        self.tick_count += 1;
         self.reads.remove_expired(self.tick_count);
         if self.is_leader() {
             // A quorum of all remaining voters can be a minority, which raft-rs would depose.
@@ -269,7 +273,7 @@ impl Replica {
         // raft-rs draws its timeouts from an unseeded generator.
         self.raw.raft.set_randomized_election_timeout(self.election_timeout);
         if self.admit_election_tick() {
-            self.raw.tick();
+            self.tick_raft();
         }
         if self.raw.raft.election_elapsed == 0 {
             self.election_timeout = self.random.random_range(ELECTION_TICKS);
@@ -395,6 +399,7 @@ impl Replica {
             self.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
             self.peers.values_mut().for_each(Peer::reset_reports);
             self.reads.reset();
+            self.heartbeats = Default::default();
             self.preferred_quorum.deferred_appends.clear();
         }
     }

@@ -222,6 +222,7 @@ impl Replica {
     }
 
     pub(super) fn send_raft_message(&mut self, mut message: Message) {
+        self.heartbeats.record_message(&message, self.tick_count);
         let attached_bytes = remove_committed_attachments(&mut message);
         self.preferred_quorum.copy_budget.record_send(attached_bytes);
         if attached_bytes > 0

@@ -1,5 +1,5 @@
 //! A leader sends at once only to the voters that it needs for a quorum. The other, lazy voters get
-//! one merged append in each tick, which saves them most wake-ups and fsyncs. It has only the
+//! at most one merged append in each heartbeat interval, which replaces the heartbeat. It has only the
 //! committed ones among the attached entries, so they get no attachment.
 //!
 //! Invariant: this only delays messages, on which no guarantee depends. No voter is lazy unless the
@@ -13,7 +13,7 @@ use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{NodeId, VOTER_COUNT};
 
 use super::copy_budget::CopyBudget;
-use super::{Replica, has_attachment, remove_attachment};
+use super::{HEARTBEAT_TICKS, Replica, has_attachment, remove_attachment};
 use crate::RecoveryState;
 
 const PREFERRED_COUNT: usize = VOTER_COUNT / 2;
@@ -65,7 +65,7 @@ impl Replica {
     }
 
     /// Whether `node` is an active voter that gets each new entry without a probe.
-    fn is_replicating_voter(&self, node: NodeId) -> bool {
+    pub(super) fn is_replicating_voter(&self, node: NodeId) -> bool {
         self.applied.membership.is_voter(node)
             && self.is_peer_active(node)
             && self.raw.raft.prs().get(node.0.into()).is_some_and(|progress| {
@@ -87,7 +87,7 @@ impl Replica {
     pub fn hedge_proposals(&mut self) {
         let can_help = self.compute_hedgeable_index() > self.raw.raft.raft_log.committed
             && self.preferred_quorum.copy_budget.allows_hedge();
-        self.send_append_prefixes(if can_help { u64::MAX } else { 0 });
+        self.send_append_prefixes(if can_help { u64::MAX } else { 0 }, 0);
     }
 
     /// Tells all members of the commit index now, if this replica leads.
@@ -122,14 +122,21 @@ impl Replica {
         }
         let (budget, log) = (&mut self.preferred_quorum.copy_budget, &self.raw.raft.raft_log);
         budget.record_tick(log.committed, hedgeable_index);
-        let is_hedged = is_due && budget.allows_hedge();
-        self.send_append_prefixes(if is_hedged { index } else { 0 });
+        let overdue_index = if is_due && budget.allows_hedge() { index } else { 0 };
+        let min_age_ticks = match index > log.committed || self.timeouts.is_extended() {
+            true => 0,
+            false => HEARTBEAT_TICKS as u64,
+        };
+        self.send_append_prefixes(overdue_index, min_age_ticks);
     }
 
-    fn send_append_prefixes(&mut self, overdue_index: u64) {
-        for (to, (message, size_bytes)) in
-            std::mem::take(&mut self.preferred_quorum.deferred_appends)
-        {
+    /// Omits the voters that have been sent entries within `min_age_ticks`.
+    fn send_append_prefixes(&mut self, overdue_index: u64, min_age_ticks: u64) {
+        let mut deferred = std::mem::take(&mut self.preferred_quorum.deferred_appends);
+        let is_due = |to: &NodeId, _: &mut _| self.measure_append_age(*to) >= min_age_ticks;
+        let due = Vec::from_iter(deferred.extract_if(.., is_due));
+        self.preferred_quorum.deferred_appends = deferred;
+        for (to, (message, size_bytes)) in due {
             self.send_append_prefix(to, message, size_bytes, overdue_index);
         }
     }

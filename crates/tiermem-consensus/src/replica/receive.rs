@@ -143,8 +143,10 @@ impl Replica {
                     self.get_peer(from).read_round.raise(recovery_state, u64::from_le_bytes(round));
                 }
                 self.mark_recently_active(from);
-                // Reads cause many heartbeats. One check for lost appends in each tick suffices.
-                let is_due = previous.is_none_or(|(_, previous_tick)| previous_tick < tick);
+                // Reads cause many heartbeats. One check for lost appends in each tick suffices, and
+                // an append with entries is such a check.
+                let is_due = previous.is_none_or(|(_, previous_tick)| previous_tick < tick)
+                    && (self.measure_append_age(from) > 0 || !self.is_replicating_voter(from));
                 if is_due && !self.probe_paused_follower(from) {
                     self.step(message);
                 }

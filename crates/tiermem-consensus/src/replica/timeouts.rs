@@ -39,6 +39,11 @@ pub(super) struct Timeouts {
 }
 
 impl Timeouts {
+    /// Whether an awake replica skips ticks; see [`Replica::set_timeout_factor`].
+    pub fn is_extended(&self) -> bool {
+        self.factor > 1
+    }
+
     pub fn record_new_term(&mut self) {
         self.election_count += 1;
         self.term_interval_index = self.interval_index;

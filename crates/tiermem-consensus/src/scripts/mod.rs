@@ -89,6 +89,50 @@ fn scripts_have_their_golden_output() {
 }
 
 #[test]
+fn appends_replace_heartbeats_without_a_longer_gap() {
+    const TICK_COUNT: usize = 40;
+    let (leader, preferred, lazy) = (NODES[0], NODES[1], NODES[4]);
+    // (name, ticks between two commands, loses appends, heartbeats to a preferred and to a lazy voter)
+    let cases = [
+        ("no commands", usize::MAX, false, [20, 20]),
+        ("a command in each tick", 1, false, [4, 4]),
+        ("a command in three ticks", 3, false, [13, 13]),
+        ("appends are lost", 1, true, [20, 19]),
+    ];
+    for (case_name, command_ticks, drops_appends, expected) in cases {
+        let mut group = Group::new();
+        group.get_replica(leader).campaign();
+        group.get_replica(leader).set_ranked_peers(NODES[1..].to_vec());
+        group.deliver_messages();
+        (group.is_tracing, group.drops_appends) = (true, drops_appends);
+        let (mut heartbeat_counts, mut contact_ticks) = ([0; 2], [0; 2]);
+        for tick in 1..=TICK_COUNT {
+            group.get_replica(leader).tick(&[], &|_| 0);
+            group.deliver_messages();
+            if tick % command_ticks == 0 {
+                group.propose_command(leader, b"");
+                group.deliver_messages();
+            }
+            let lines = std::mem::take(&mut group.lines);
+            for (index, node) in [preferred, lazy].into_iter().enumerate() {
+                let prefix = format!("n{leader} -> n{node} ");
+                let messages = lines.iter().filter_map(|line| line.strip_prefix(&prefix));
+                for message in messages.filter(|message| !message.ends_with("(lost)")) {
+                    heartbeat_counts[index] += usize::from(message == "Heartbeat");
+                    contact_ticks[index] = tick;
+                }
+                let max_gap_ticks = 2 + usize::from(drops_appends && node == lazy);
+                assert!(
+                    tick - contact_ticks[index] < max_gap_ticks,
+                    "case: {case_name}, tick={tick}"
+                );
+            }
+        }
+        assert_eq!(heartbeat_counts, expected, "case: {case_name}");
+    }
+}
+
+#[test]
 fn leader_keeps_the_backlog_of_a_responsive_member_until_it_has_doubled() {
     const RETAINED_BYTES: u64 = 1000;
     let (leader, lagging) = (NODES[0], NODES[4]);
