@@ -57,6 +57,16 @@ impl Envelope {
         matches!(&self.body, Body::Raft(message) if message.kind == MessageKind::Append)
     }
 
+    /// Whether the message answers an append.
+    pub fn is_append_response(&self) -> bool {
+        matches!(&self.body, Body::Raft(message) if message.kind == MessageKind::AppendResponse)
+    }
+
+    /// Whether the message answers a heartbeat.
+    pub fn is_heartbeat_response(&self) -> bool {
+        matches!(&self.body, Body::Raft(message) if message.kind == MessageKind::HeartbeatResponse)
+    }
+
     /// The index of the last entry that the message carries, if it has any.
     pub fn get_last_entry_index(&self) -> Option<u64> {
         let Body::Raft(RaftMessage { index, entries, .. }) = &self.body else { return None };

@@ -9,10 +9,9 @@ use crate::service::NodeService;
 
 impl NodeService {
     /// Hands Raft messages to the replicas, or drops them if too many wait. It does not block.
-    pub fn receive_raft(&self, batch: RaftBatch) {
-        if let Some(node) = self.node.get() {
-            node.replicas.receive_raft(batch);
-        }
+    /// Returns whether the sender is a member of the cluster.
+    pub fn receive_raft(&self, batch: RaftBatch) -> bool {
+        self.node.get().is_some_and(|node| node.replicas.receive_raft(batch))
     }
 
     fn is_recipient(&self, route: &Route) -> bool {
@@ -50,8 +49,8 @@ impl NodeService {
 }
 
 impl Handler<PeerProtocol> for NodeService {
-    fn handle_message(&self, batch: RaftBatch) {
-        self.receive_raft(batch);
+    fn handle_message(&self, batch: RaftBatch) -> bool {
+        self.receive_raft(batch)
     }
 
     async fn handle_request(&self, request: PeerRequest) -> Result<PeerResponse> {

@@ -109,23 +109,26 @@ impl ReplicaHost {
     }
 
     /// Hands Raft messages to the replicas, or drops them if too many wait. It does not block.
-    pub fn receive_raft(&self, mut batch: RaftBatch) {
+    /// Returns whether the sender is a member of the cluster.
+    pub fn receive_raft(&self, mut batch: RaftBatch) -> bool {
         let (member, Route { cluster_id, from, to }) = (&self.member, batch.route);
-        if (cluster_id, to) == (member.cluster.cluster_id, member.id)
-            && member.accept_sender(from, batch.extension)
+        if (cluster_id, to) != (member.cluster.cluster_id, member.id)
+            || !member.accept_sender(from, batch.extension)
         {
-            member.cluster.history.remove_held_messages(&mut batch);
-            for loss in member.cluster.list_prepared_losses() {
-                batch.messages.retain(|(id, _)| !loss.suspends_replica(&member.info.name, *id));
-            }
-            member.record_contact(&batch);
-            if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {
-                let permit = Arc::new(permit);
-                for (id, envelope) in batch.messages {
-                    self.inbox.send(id, Input::Message(from.id, envelope, permit.clone()));
-                }
+            return false;
+        }
+        member.cluster.history.remove_held_messages(&mut batch);
+        for loss in member.cluster.list_prepared_losses() {
+            batch.messages.retain(|(id, _)| !loss.suspends_replica(&member.info.name, *id));
+        }
+        member.record_contact(&batch);
+        if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {
+            let permit = Arc::new(permit);
+            for (id, envelope) in batch.messages {
+                self.inbox.send(id, Input::Message(from.id, envelope, permit.clone()));
             }
         }
+        true
     }
 
     /// Counts a commit of a led shard for [`Self::is_cpu_bound`].

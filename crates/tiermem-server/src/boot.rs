@@ -13,7 +13,7 @@ use tiermem_storage::index::{Index, LsmIndex};
 use tiermem_storage::log::{DiskLog, LogDirectory, LogOptions};
 use tiermem_storage::pack::ArchiveServices;
 use tiermem_storage::{StorageError, Tasks, Workers, find_unreadable_file, names_media_error};
-use tiermem_transport::{Network, PeerProtocol, Transport, serve_peers};
+use tiermem_transport::{Network, PeerProtocol, Transport};
 use tokio::net::TcpListener;
 
 use crate::ServerError;
@@ -173,8 +173,12 @@ impl Host {
     }
 
     fn create_network(&self, tasks: &Tasks) -> Arc<dyn Network> {
+        self.create_transport(tasks)
+    }
+
+    fn create_transport(&self, tasks: &Tasks) -> Arc<Transport<PeerProtocol>> {
         let (name, connector) = (&self.options.info.name, self.security.peer_connector.clone());
-        Arc::new(Transport::<PeerProtocol>::new(name, connector, tasks))
+        Arc::new(Transport::new(name, connector, tasks))
     }
 
     /// Sets the closed index and log aside because of `cause`, and starts the node without them.
@@ -211,12 +215,12 @@ impl Host {
         let log = metadata.log_directory.recover_log(LogOptions::new(rand::random()));
         let log = Arc::new(log.await?);
 
-        let name = &self.options.info.name;
         let (boot, stored_addresses) = (BootId(rand::random()), self.list_stored_peers());
         let options = NodeOptions { boot, stored_addresses, ..self.options.clone() };
+        let transport = self.create_transport(&tasks);
         let environment = Environment {
             clock: Arc::new(SystemClock),
-            network: self.create_network(&tasks),
+            network: transport.clone(),
             disk: Arc::new(disk),
             index: metadata.index.clone(),
             log: log.clone(),
@@ -231,7 +235,7 @@ impl Host {
         };
         let service = NodeService::start(options, environment).await?;
         let acceptor = self.security.peer_acceptor.clone();
-        serve_peers(self.peer_listener.clone(), acceptor, name, service.clone(), &tasks);
+        transport.serve_peers(self.peer_listener.clone(), acceptor, service.clone());
         tasks.spawn(store_peer_addresses(
             service.clone(),
             Arc::downgrade(&self.directory),

@@ -18,4 +18,4 @@ pub use limits::{ConnectionLimits, MAX_CLIENT_COUNT, compute_connection_limits};
 pub use messages::{Lane, PeerState, RaftBatch, Route, Sender, SenderExtension};
 pub use network::{CallError, Network, PeerProtocol};
 pub use peer_latency::PeerLatencies;
-pub use tcp::{Handler, Protocol, Transport, TransportError, serve_peers};
+pub use tcp::{Handler, MessageOrigin, Protocol, Transport, TransportError};

@@ -13,7 +13,7 @@ use crate::batching::split_by_size;
 const APPEND_BATCH_BYTES: u64 = 1 << 20;
 
 /// The class of traffic that one connection carries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Small messages and calls: heartbeats, votes, acknowledgements and the cluster map.
     Control,
@@ -37,12 +37,17 @@ impl From<Priority> for Lane {
     }
 }
 
+/// Identifies the node that advertises `peer_address` in its messages.
+pub(crate) fn hash_address(peer_address: &str) -> u64 {
+    xxh3_64(peer_address.as_bytes())
+}
+
 /// The origin of a peer message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sender {
     /// The ID that the node has in its own cluster map.
     pub id: NodeId,
-    address_hash: u64,
+    pub(crate) address_hash: u64,
     /// Distinguishes the node from one that runs in a copy of the cluster.
     pub history: NodeHistory,
 }
@@ -50,12 +55,12 @@ pub struct Sender {
 impl Sender {
     /// Whether the node advertises `peer_address`.
     pub fn has_address(&self, peer_address: &str) -> bool {
-        xxh3_64(peer_address.as_bytes()) == self.address_hash
+        hash_address(peer_address) == self.address_hash
     }
 
     /// Describes the node `id`, which advertises `peer_address`.
     pub fn new(id: NodeId, peer_address: &str, history: NodeHistory) -> Self {
-        Self { id, address_hash: xxh3_64(peer_address.as_bytes()), history }
+        Self { id, address_hash: hash_address(peer_address), history }
     }
 }
 
@@ -141,14 +146,24 @@ pub struct RaftBatch {
 impl RaftBatch {
     /// Divides the batch into one of control messages, and ones of about 1 MiB of appends.
     pub fn split_into_frames(mut self) -> impl Iterator<Item = Self> {
-        let messages = std::mem::take(&mut self.messages).into_iter();
-        let (appends, control): (Vec<_>, Vec<_>) =
-            messages.partition(|(_, envelope)| envelope.is_append());
+        let mut control = std::mem::take(&mut self.messages);
+        let appends = Vec::from_iter(control.extract_if(.., |(_, envelope)| envelope.is_append()));
         let appends = split_by_size(appends, APPEND_BATCH_BYTES, |(_, envelope)| {
             envelope.estimate_bytes() as u32
         });
         let parts = std::iter::once(control).chain(appends).filter(|part| !part.is_empty());
         parts.map(move |messages| Self { messages, ..self.clone() })
+    }
+
+    /// The lane of the requests that a frame answers, if it has only responses to a leader. Votes use the
+    /// connections of their senders, so a node to which no peer can connect wins no election.
+    pub(crate) fn find_request_lane(&self) -> Option<Lane> {
+        self.messages.iter().try_fold(Lane::Control, |lane, (_, envelope)| {
+            match envelope.is_append_response() {
+                true => Some(Lane::Raft),
+                false => envelope.is_heartbeat_response().then_some(lane),
+            }
+        })
     }
 
     /// The lane of a frame from [`Self::split_into_frames`].

@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 
 use crate::calls::{PeerCall, PeerRequest, PeerResponse};
 use crate::messages::RaftBatch;
-use crate::tcp::{Protocol, Transport, TransportError, TransportFailure};
+use crate::tcp::{MessageOrigin, Protocol, Transport, TransportError, TransportFailure};
 
 /// Why a call to an address has failed.
 #[derive(Debug)]
@@ -115,14 +115,21 @@ impl Protocol for PeerProtocol {
     fn estimate_response_bytes(request: &PeerRequest) -> usize {
         request.reply_bytes
     }
+
+    fn find_origin(batch: &RaftBatch) -> Option<MessageOrigin> {
+        let address_hash = batch.route.from.address_hash;
+        Some(MessageOrigin { address_hash, lane: batch.select_lane() })
+    }
 }
 
 #[async_trait]
 impl Network for Transport<PeerProtocol> {
     fn send_raft(&self, address: &str, batch: RaftBatch) {
         for batch in batch.split_into_frames() {
-            let lane = batch.select_lane();
-            self.send(address, lane, &batch);
+            match batch.find_request_lane() {
+                Some(lane) => self.send_reply(address, lane, &batch),
+                None => self.send(address, batch.select_lane(), &batch),
+            }
         }
     }
 

@@ -12,7 +12,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec;
-use tiermem_proto::codec::version::VersionRange;
+use tiermem_proto::codec::version::{Feature, VersionRange};
 use tiermem_security::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -35,12 +35,12 @@ const MAGIC: [u8; 8] = *b"tiermem\n";
 pub(super) struct OutdatedPeer(String);
 
 /// Sends the magic, the newest of `versions`, `local_name` and the oldest of `versions`. Returns the
-/// name of the peer if both have a version in common. This layout never changes.
+/// name and the versions of the peer if both have a version in common. This layout never changes.
 pub(super) async fn exchange_handshake(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     versions: VersionRange,
     local_name: &str,
-) -> io::Result<String> {
+) -> io::Result<(String, VersionRange)> {
     let name = &local_name.as_bytes()[..local_name.len().min(u8::MAX.into())];
     let [min, max] = [versions.min, versions.max].map(|version| version.0.to_be_bytes());
     stream.write_all(&[&MAGIC[..], &max, &[name.len() as u8], name, &min].concat()).await?;
@@ -71,13 +71,15 @@ pub(super) async fn exchange_handshake(
     if !versions.overlaps(peer_versions) {
         return Err(make_protocol_error(describe_mismatch(&peer_versions)));
     }
-    Ok(peer_name)
+    Ok((peer_name, peer_versions))
 }
 
 /// A connection after its handshake.
 pub(super) struct FramedStream {
     stream: Stream,
     framing: Framing,
+    /// The other end decodes [`CalleeBody::Message`].
+    pub accepts_replies: bool,
 }
 
 /// Runs the handshake on `stream`, and also returns the name of the peer.
@@ -86,9 +88,10 @@ pub(super) async fn open_framed_stream(
     versions: VersionRange,
     local_name: &str,
 ) -> io::Result<(String, FramedStream)> {
-    let peer_name = exchange_handshake(&mut stream, versions, local_name).await?;
+    let (peer_name, peer_versions) = exchange_handshake(&mut stream, versions, local_name).await?;
     let framing = Framing::select(&stream);
-    Ok((peer_name, FramedStream { stream, framing }))
+    let accepts_replies = peer_versions.max.supports(Feature::REPLY_PATHS);
+    Ok((peer_name, FramedStream { stream, framing, accepts_replies }))
 }
 
 /// Creates the error for a peer that does not follow the protocol.
@@ -122,10 +125,18 @@ pub(super) enum CallerFrame<Message, Request> {
 
 /// A frame from the end that accepted.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ResponseFrame<Response> {
+pub(super) struct CalleeFrame<Response, Message> {
+    /// 0 for a message.
     pub call_id: u64,
-    /// The error says why the transport has no response.
-    pub result: Result<Response, String>,
+    pub body: CalleeBody<Response, Message>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum CalleeBody<Response, Message> {
+    Response(Response),
+    /// Says why the transport has no response.
+    Failure(String),
+    Message(Message),
 }
 
 /// Computes the encoded size of a frame without allocating, or says why it cannot be sent.
@@ -165,7 +176,7 @@ impl Drop for SlotGuard<'_> {
 /// `first_item` and the items of `queue`, and passes each received frame and its size to
 /// `handle_frame`. Meanwhile, `writer_slot` has the write half.
 pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
-    FramedStream { stream, framing }: FramedStream,
+    FramedStream { stream, framing, .. }: FramedStream,
     role: Role<'_>,
     writer_slot: &WriterSlot,
     mut first_item: Option<Item>,

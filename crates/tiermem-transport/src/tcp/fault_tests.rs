@@ -27,8 +27,9 @@ impl Protocol for Numbers {
 }
 
 impl Handler<Numbers> for mpsc::UnboundedSender<u8> {
-    fn handle_message(&self, message: u8) {
+    fn handle_message(&self, message: u8) -> bool {
         self.send(message).unwrap();
+        true
     }
 
     async fn handle_request(&self, (): ()) {}
@@ -39,7 +40,11 @@ async fn deliver_bytes(bytes: &[u8]) -> Vec<u8> {
     let ((listener, address), (sender, mut receiver)) =
         (bind_listener().await, mpsc::unbounded_channel());
     let tasks = Tasks::default();
-    serve_peers::<Numbers>(listener, Default::default(), "server", Arc::new(sender), &tasks);
+    Transport::<Numbers>::new("server", Default::default(), &tasks).serve_peers(
+        listener,
+        Default::default(),
+        Arc::new(sender),
+    );
     let mut stream = TcpStream::connect(address).await.unwrap();
     exchange_handshake(&mut stream, Numbers::get_versions(), "caller").await.unwrap();
     stream.write_all(bytes).await.unwrap();
@@ -62,7 +67,9 @@ async fn changed_frame_closes_the_connection() {
 struct DelayedHandler(Duration);
 
 impl Handler<Numbers> for DelayedHandler {
-    fn handle_message(&self, _: u8) {}
+    fn handle_message(&self, _: u8) -> bool {
+        true
+    }
 
     async fn handle_request(&self, (): ()) {
         tokio::time::sleep(self.0).await;
@@ -74,7 +81,11 @@ async fn call_until_reconnection(response_delay: Duration) {
     let ((listener, server_address), (proxy, address)) =
         (bind_listener().await, bind_listener().await);
     let (tasks, handler) = (Tasks::default(), Arc::new(DelayedHandler(response_delay)));
-    serve_peers::<Numbers>(listener, Default::default(), "server", handler, &tasks);
+    Transport::<Numbers>::new("server", Default::default(), &tasks).serve_peers(
+        listener,
+        Default::default(),
+        handler,
+    );
     let transport = Transport::<Numbers>::new("caller", Default::default(), &tasks);
     let send_calls = stream::repeat(())
         .then(|()| tokio::time::sleep(Duration::from_millis(20)))

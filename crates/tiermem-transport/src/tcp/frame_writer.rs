@@ -17,7 +17,7 @@ use super::framing::{Framing, PING};
 /// The buffer takes no further frame from this size on.
 pub(super) const BUFFER_BYTES: usize = 256 << 10;
 /// A sender encodes a frame of up to this size directly into the buffer. It covers a batch of appends.
-pub(super) const MAX_DIRECT_FRAME_BYTES: usize = 2 << 20;
+const MAX_DIRECT_FRAME_BYTES: usize = 2 << 20;
 /// The capacity that stays after a larger frame. It covers a full buffer and one payload.
 const MAX_RETAINED_BYTES: usize = 4 << 20;
 
@@ -34,12 +34,15 @@ pub(super) struct FrameWriter {
     pub waker: Waker,
     /// The frames other than pings since the last check of the liveness.
     pub frame_count: u32,
+    /// Whether there was such a frame since the last check for an idle connection.
+    pub was_used: bool,
 }
 
 impl FrameWriter {
     pub fn new(stream: WriteHalf<Stream>, framing: Framing) -> Self {
         let waker = Waker::noop().clone();
-        Self { stream, framing, buffer: Vec::new(), written_bytes: 0, waker, frame_count: 0 }
+        let (buffer, was_used) = (Vec::new(), false);
+        Self { stream, framing, buffer, written_bytes: 0, waker, frame_count: 0, was_used }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -60,6 +63,7 @@ impl FrameWriter {
 
     fn append_with_header(&mut self, frame_bytes: usize, append_frame: impl FnOnce(&mut Vec<u8>)) {
         self.frame_count += 1;
+        self.was_used = true;
         let (start, header_bytes) = (self.buffer.len(), self.framing.get_header_bytes());
         self.buffer.reserve(header_bytes + frame_bytes);
         self.buffer.resize(start + header_bytes, 0);
@@ -68,14 +72,19 @@ impl FrameWriter {
         self.framing.write_header(header, frame);
     }
 
-    /// Encodes `frame`, which has `frame_bytes`, and writes as much as the socket accepts now.
-    pub fn write_frame(&mut self, frame: &impl Serialize, frame_bytes: usize) {
+    /// Encodes `frame`, which has `frame_bytes`, and writes as much as the socket accepts now. Returns false,
+    /// without an effect, if the frame is large or the buffer is full.
+    pub fn try_write_frame(&mut self, frame: &impl Serialize, frame_bytes: usize) -> bool {
+        if frame_bytes > MAX_DIRECT_FRAME_BYTES || self.is_full() {
+            return false;
+        }
         self.append_with_header(frame_bytes, |buffer| codec::append_encoding(frame, buffer));
         let waker = self.waker.clone();
         if let Poll::Ready(Err(_)) = self.poll_flush(&mut Context::from_waker(&waker)) {
             // The task repeats the write, and closes the connection with that error.
             waker.wake();
         }
+        true
     }
 
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -11,7 +11,7 @@ use tiermem_shard::{Command, Outcome, WriteOutcome};
 use tiermem_storage::StorageError;
 use tiermem_storage::scheduler::Priority;
 
-use super::connection::{CallerFrame, ResponseFrame, exchange_handshake};
+use super::connection::{CalleeBody, CalleeFrame, CallerFrame, exchange_handshake};
 use crate::calls::{PeerCall, PeerRequest, PeerResponse};
 use crate::messages::{RaftBatch, Route, Sender};
 
@@ -44,28 +44,32 @@ impl PeerCall for Echo {
     type Reply = Bytes;
 }
 
-#[test]
-fn fuzz_peer_caller_frame() {
+fn create_batch() -> RaftBatch {
     let from = Sender::new(NodeId(1), "node-1:7401", Default::default());
     let route = Route { cluster_id: BootId([1; 16]), from, to: NodeId(2) };
-    let calls = [None, Some(route)].map(|route| CallerFrame::Request {
+    let extension = crate::SenderExtension { restore_id: Some(1), time_us: Some(2) };
+    RaftBatch { route, sender_state: Default::default(), messages: Vec::new(), extension }
+}
+
+#[test]
+fn fuzz_peer_caller_frame() {
+    let batch = create_batch();
+    let calls = [None, Some(batch.route)].map(|route| CallerFrame::Request {
         call_id: 1,
         request: PeerRequest::new(route, &Echo(vec![1; 200].into())),
     });
-    let extension = crate::SenderExtension { restore_id: Some(1), time_us: Some(2) };
-    let batch =
-        RaftBatch { route, sender_state: Default::default(), messages: Vec::new(), extension };
     fuzz_frames(calls.into_iter().chain([CallerFrame::Message(batch)]));
 }
 
 #[test]
 fn fuzz_peer_response_frame() {
-    let results = [
-        Ok(Ok(PeerResponse(vec![1; 200].into()))),
-        Ok(Err(Error::not_leader(None))),
-        Err("text".to_owned()),
+    let bodies = [
+        CalleeBody::Response(Ok(PeerResponse(vec![1; 200].into()))),
+        CalleeBody::Response(Err(Error::not_leader(None))),
+        CalleeBody::Failure("text".to_owned()),
+        CalleeBody::Message(create_batch()),
     ];
-    fuzz_frames(results.into_iter().map(|result| ResponseFrame { call_id: 1, result }));
+    fuzz_frames(bodies.into_iter().map(|body| CalleeFrame { call_id: 1, body }));
 }
 
 #[test]

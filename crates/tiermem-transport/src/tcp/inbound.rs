@@ -14,11 +14,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::budget::{ByteBudget, Reservation};
 use super::connection::{
-    CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame, measure_frame,
+    CalleeBody, CalleeFrame, CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, encode_frame, measure_frame,
     open_framed_stream, run_connection,
 };
 use super::liveness::Role;
 use super::recipient::RecipientCheck;
+use super::reply_paths::ReplyPaths;
 use super::{Handler, Protocol};
 use crate::limits::compute_connection_limits;
 
@@ -40,11 +41,12 @@ struct QueuedResponse {
 }
 
 /// Accepts connections and passes what they carry to `handler`, until `tasks` stops.
-pub fn serve_peers<P: Protocol>(
+pub(super) fn accept_connections<P: Protocol>(
     listener: Arc<TcpListener>,
     acceptor: Acceptor,
     local_name: &str,
     handler: Arc<impl Handler<P>>,
+    reply_paths: Arc<ReplyPaths>,
     tasks: &Tasks,
 ) {
     let (local_name, connection_tasks) = (Arc::<str>::from(local_name), tasks.clone());
@@ -59,6 +61,7 @@ pub fn serve_peers<P: Protocol>(
                 acceptor.clone(),
                 local_name.clone(),
                 handler.clone(),
+                reply_paths.clone(),
                 connection_tasks.clone(),
             );
             connection_tasks.spawn(permit.run_until_evicted(async move {
@@ -79,6 +82,7 @@ async fn serve_connection<P: Protocol>(
     acceptor: Acceptor,
     local_name: Arc<str>,
     handler: Arc<impl Handler<P>>,
+    reply_paths: Arc<ReplyPaths>,
     tasks: Tasks,
 ) -> io::Error {
     let handshake = async {
@@ -107,10 +111,16 @@ async fn serve_connection<P: Protocol>(
         });
     };
     let recipients = RecipientCheck::default();
+    let (writer_slot, accepts_replies) = (Arc::default(), stream.accepts_replies);
     let handle_frame = |frame, frame_bytes| match frame {
         CallerFrame::Message(IfKnown(Some(message))) => {
             recipients.record_frame(|| handler.is_message_recipient(&message));
-            handler.handle_message(message)
+            let origin = P::find_origin(&message).filter(|_| accepts_replies);
+            if handler.handle_message(message)
+                && let Some(origin) = origin
+            {
+                reply_paths.record_message(origin, &writer_slot);
+            }
         }
         CallerFrame::Message(IfKnown(None)) => {
             tracing::debug!(peer_name, "dropped an unknown message")
@@ -164,7 +174,6 @@ async fn serve_connection<P: Protocol>(
         }
         Some(response.frame)
     };
-    let writer_slot = Default::default();
     let run_frames = run_connection(
         stream,
         Role::Callee,
@@ -183,7 +192,8 @@ async fn serve_connection<P: Protocol>(
 }
 
 fn encode_response<P: Protocol>(call_id: u64, result: Result<P::Response, String>) -> Bytes {
-    let frame = ResponseFrame { call_id, result };
+    let body = result.map_or_else(CalleeBody::<_, ()>::Failure, CalleeBody::Response);
+    let frame = CalleeFrame { call_id, body };
     match measure_frame(&frame) {
         Ok(size) => encode_frame(&frame, size),
         Err(reason) => encode_response::<P>(call_id, Err(reason)),

@@ -1,9 +1,9 @@
 //! Decides when a connection sends a ping, and when its other end counts as dead.
 //!
 //! The caller pings while it waits for something, and rarely otherwise, so an idle connection costs
-//! almost nothing. The callee answers each ping. It also pings while it keeps receiving, because the
-//! ping of the caller may be queued behind data. Inactivity is counted in ticks, so a pause of this
-//! process does not close its connections.
+//! almost nothing. The callee answers each ping. It also pings while it keeps receiving and sends nothing,
+//! because the ping of the caller may be queued behind data. Inactivity is counted in ticks, so a pause of
+//! this process does not close its connections.
 
 use std::io;
 use std::sync::LazyLock;
@@ -37,6 +37,8 @@ pub(super) struct Liveness {
     unanswered_ticks: u32,
     /// Whether the caller has sent, or the callee has received, in this tick and the previous one.
     traffic: [bool; 2],
+    /// Whether the callee has sent in this tick, which makes its ping redundant.
+    has_replied: bool,
     /// The sends and receipts since the last [`Self::advance_ticks`].
     transfer_count: u32,
 }
@@ -62,6 +64,7 @@ impl Liveness {
     pub fn record_sends(&mut self, frame_count: u32, role: Role<'_>) {
         self.transfer_count += frame_count;
         self.traffic[0] |= frame_count > 0 && matches!(role, Role::Caller(_));
+        self.has_replied |= frame_count > 0;
     }
 
     /// Ends a sleep of `tick_count` ticks. Returns whether to ping and the ticks of the next sleep, or
@@ -85,8 +88,9 @@ impl Liveness {
         let is_busy = self.traffic == [true; 2];
         self.traffic = [false, self.traffic[0]];
         self.unresponsive_ticks += 1;
+        let needs_reply = !std::mem::take(&mut self.has_replied) && is_busy;
         let (must_ping, is_dead) = match role {
-            Role::Callee => (is_busy, self.unresponsive_ticks > MAX_CALLEE_UNRESPONSIVE_TICKS),
+            Role::Callee => (needs_reply, self.unresponsive_ticks > MAX_CALLEE_UNRESPONSIVE_TICKS),
             Role::Caller(has_pending_call) => {
                 let is_waiting = self.unanswered_ticks > 0
                     || is_busy
@@ -137,6 +141,19 @@ mod tests {
             liveness.record_sends(send_count, role);
             let actual = liveness.advance_ticks(tick_count, role).unwrap();
             assert_eq!(actual, (false, expected), "case: {case_name}");
+        }
+    }
+
+    #[test]
+    fn receiving_callee_pings_only_if_it_sends_nothing_else() {
+        for (send_count, expected) in [(0, true), (1, false)] {
+            let mut liveness = Liveness::default();
+            let pings = [(); 2].map(|()| {
+                liveness.record_receipt(Role::Callee);
+                liveness.record_sends(send_count, Role::Callee);
+                liveness.advance_tick(Role::Callee).unwrap()
+            });
+            assert_eq!(pings, [false, expected], "send_count={send_count}");
         }
     }
 

@@ -1,6 +1,7 @@
 //! The peer transport: one-way messages and multiplexed calls over TCP or mutual TLS.
 //!
 //! - Each [`Lane`] to a peer has its own connection, so bulk data never delays a heartbeat.
+//! - A reply to a message returns over the connection of that message, if both ends support that.
 //! - A message or request is delivered at most once. One connection delivers them in order.
 //! - Queues are bounded in bytes: a message that does not fit is dropped, and a call waits.
 //! - A call whose caller has left is not sent. If it has been, a large response is not sent.
@@ -20,6 +21,9 @@ mod inbound;
 mod liveness;
 mod outbound;
 mod recipient;
+mod reply_paths;
+#[cfg(test)]
+mod reply_tests;
 #[cfg(test)]
 mod slow_link_tests;
 #[cfg(test)]
@@ -32,8 +36,8 @@ use serde::de::DeserializeOwned;
 use tiermem_proto::codec::version::{VersionRange, get_supported_versions};
 
 pub(crate) use connection::encode_frame;
-pub use inbound::serve_peers;
 pub use outbound::Transport;
+pub use reply_paths::MessageOrigin;
 
 /// The types that peers exchange.
 pub trait Protocol: Send + Sync + 'static {
@@ -54,12 +58,18 @@ pub trait Protocol: Send + Sync + 'static {
     fn estimate_response_bytes(_request: &Self::Request) -> usize {
         0
     }
+
+    /// Names the connection of `message` for [`Transport::send_reply`].
+    fn find_origin(_message: &Self::Message) -> Option<MessageOrigin> {
+        None
+    }
 }
 
 /// The receiving side of a node.
 pub trait Handler<P: Protocol>: Send + Sync + 'static {
-    /// Handles a message without blocking.
-    fn handle_message(&self, message: P::Message);
+    /// Handles a message without blocking. Returns whether its sender is the node that it names, so that
+    /// replies may use its connection.
+    fn handle_message(&self, message: P::Message) -> bool;
 
     /// Handles a request. It runs to completion even if the caller has gone.
     fn handle_request(&self, request: P::Request) -> impl Future<Output = P::Response> + Send;

@@ -2,33 +2,36 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use tiermem_proto::codec;
-use tiermem_security::{Connector, Resolver};
+use tiermem_security::{Acceptor, Connector, Resolver};
 use tiermem_storage::Tasks;
+use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::budget::{ByteBudget, Reservation};
 use super::connection::{
-    CallerFrame, FramedStream, HANDSHAKE_TIMEOUT, IfKnown, OutdatedPeer, ResponseFrame,
+    CalleeBody, CalleeFrame, CallerFrame, FramedStream, HANDSHAKE_TIMEOUT, IfKnown, OutdatedPeer,
     encode_frame, measure_frame, open_framed_stream, run_connection,
 };
-use super::frame_writer::{MAX_DIRECT_FRAME_BYTES, WriterSlot};
+use super::frame_writer::WriterSlot;
+use super::inbound::accept_connections;
 use super::liveness::Role;
-use super::{Protocol, TransportError, TransportFailure};
-use crate::messages::Lane;
+use super::reply_paths::{MessageOrigin, ReplyPaths};
+use super::{Handler, Protocol, TransportError, TransportFailure};
+use crate::messages::{Lane, hash_address};
 
 /// The unsent messages and the unanswered requests of one connection.
 const QUEUE_BYTES: usize = 64 << 20;
 /// For this long after a failed attempt to connect, calls fail at once.
-const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
+pub(super) const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
 /// A connection without traffic for one or two such periods is closed, which ends its pings.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Nothing shows whether a connection of [`Lane::Discovery`] has reached the node that has its address
@@ -38,7 +41,10 @@ const DISCOVERY_CONNECTION_TTL: Duration = Duration::from_secs(5);
 
 type Reply<P> = oneshot::Sender<Result<<P as Protocol>::Response, TransportFailure>>;
 
-/// The sending side of a node.
+/// Takes the replies to messages. It is empty until the node serves its peers.
+type ReplyHandler<P> = OnceLock<Box<dyn Fn(<P as Protocol>::Message) + Send + Sync>>;
+
+/// The connections of a node.
 pub struct Transport<P: Protocol> {
     local_name: Arc<str>,
     connector: Connector,
@@ -46,17 +52,27 @@ pub struct Transport<P: Protocol> {
     next_call_id: AtomicU64,
     /// For each lane, by peer address.
     links: [RwLock<HashMap<String, Arc<Link<P>>>>; Lane::Discovery as usize + 1],
+    reply_paths: Arc<ReplyPaths>,
+    reply_handler: Arc<ReplyHandler<P>>,
 }
 
 /// The queue of one connection.
 struct Link<P: Protocol> {
     queue: mpsc::UnboundedSender<Outgoing<P>>,
     budget: ByteBudget,
-    writer_slot: Arc<WriterSlot>,
     /// Each frame in `queue` holds one reference.
     queued_frames: Arc<()>,
+    state: Arc<LinkState>,
+}
+
+/// What a link shares with its task.
+#[derive(Default)]
+struct LinkState {
+    writer_slot: WriterSlot,
     /// Whether new calls need another link; see [`DISCOVERY_CONNECTION_TTL`].
-    is_expired: Arc<AtomicBool>,
+    is_expired: AtomicBool,
+    /// Whether the latest attempt to connect has failed.
+    is_unreachable: AtomicBool,
 }
 
 impl<P: Protocol> Link<P> {
@@ -67,13 +83,10 @@ impl<P: Protocol> Link<P> {
 
     /// Writes `frame` on the calling thread, unless it is large or the connection has a backlog.
     fn try_write_frame(&self, frame: &impl Serialize, frame_bytes: usize) -> bool {
-        let mut slot = self.writer_slot.lock();
-        let writer = slot.as_mut().filter(|writer| {
-            frame_bytes <= MAX_DIRECT_FRAME_BYTES
-                && !writer.is_full()
-                && Arc::strong_count(&self.queued_frames) == 1
-        });
-        writer.map(|writer| writer.write_frame(frame, frame_bytes)).is_some()
+        self.state.writer_slot.lock().as_mut().is_some_and(|writer| {
+            Arc::strong_count(&self.queued_frames) == 1
+                && writer.try_write_frame(frame, frame_bytes)
+        })
     }
 }
 
@@ -120,6 +133,48 @@ impl<P: Protocol> Transport<P> {
             tasks: tasks.clone(),
             next_call_id: AtomicU64::new(0),
             links: Default::default(),
+            reply_paths: Arc::default(),
+            reply_handler: Arc::default(),
+        }
+    }
+
+    /// Accepts connections, and passes what all connections carry to `handler`, until the tasks stop.
+    pub fn serve_peers(
+        &self,
+        listener: Arc<TcpListener>,
+        acceptor: Acceptor,
+        handler: Arc<impl Handler<P>>,
+    ) {
+        // The handler may own this transport.
+        let weak_handler = Arc::downgrade(&handler);
+        self.reply_handler.get_or_init(|| {
+            Box::new(move |message| {
+                if let Some(handler) = weak_handler.upgrade() {
+                    handler.handle_message(message);
+                }
+            })
+        });
+        let reply_paths = self.reply_paths.clone();
+        accept_connections(listener, acceptor, &self.local_name, handler, reply_paths, &self.tasks);
+    }
+
+    /// Sends `message` over the connection on which the node at `address` sends its messages of
+    /// `request_lane`. Without one, it uses [`Lane::Control`].
+    ///
+    /// It also does so while this node cannot connect to `address`. That node then gets no replies, and
+    /// cannot keep a leadership for which it would have to serve calls.
+    pub fn send_reply(&self, address: &str, request_lane: Lane, message: &P::Message) {
+        let is_unreachable = (self.links[Lane::Control as usize].read().get(address))
+            .is_some_and(|link| link.state.is_unreachable.load(Ordering::Relaxed));
+        let origin = MessageOrigin { address_hash: hash_address(address), lane: request_lane };
+        let slot = self.reply_paths.get_writer_slot(origin).filter(|_| !is_unreachable);
+        let is_written = slot.is_some_and(|slot| {
+            let frame = CalleeFrame { call_id: 0, body: CalleeBody::<(), _>::Message(message) };
+            let size = codec::measure_encoding(&frame);
+            slot.lock().as_mut().is_some_and(|writer| writer.try_write_frame(&frame, size))
+        });
+        if !is_written {
+            self.send(address, Lane::Control, message);
         }
     }
 
@@ -167,24 +222,24 @@ impl<P: Protocol> Transport<P> {
 
     fn get_link(&self, address: &str, lane: Lane) -> Arc<Link<P>> {
         let links = &self.links[lane as usize];
-        let is_usable = |link: &Link<P>| !link.is_expired.load(Ordering::Relaxed);
+        let is_usable = |link: &Link<P>| !link.state.is_expired.load(Ordering::Relaxed);
         if let Some(link) = links.read().get(address).filter(|link| is_usable(link)) {
             return link.clone();
         }
         let start_link = || {
             let (queue, receiver) = mpsc::unbounded_channel();
-            let (writer_slot, is_expired) = <(Arc<WriterSlot>, Arc<AtomicBool>)>::default();
+            let state = Arc::<LinkState>::default();
             self.tasks.spawn(run_link(
                 address.to_owned(),
                 lane,
                 self.local_name.clone(),
                 self.connector.clone(),
-                writer_slot.clone(),
-                is_expired.clone(),
+                state.clone(),
+                self.reply_handler.clone(),
                 receiver,
             ));
             let budget = ByteBudget::new(QUEUE_BYTES);
-            Arc::new(Link { queue, budget, writer_slot, queued_frames: Arc::default(), is_expired })
+            Arc::new(Link { queue, budget, queued_frames: Arc::default(), state })
         };
         let mut links = links.write();
         let link = links.entry(address.to_owned()).or_insert_with(start_link);
@@ -200,8 +255,8 @@ async fn run_link<P: Protocol>(
     lane: Lane,
     local_name: Arc<str>,
     connector: Connector,
-    writer_slot: Arc<WriterSlot>,
-    is_expired: Arc<AtomicBool>,
+    state: Arc<LinkState>,
+    reply_handler: Arc<ReplyHandler<P>>,
     mut queue: mpsc::UnboundedReceiver<Outgoing<P>>,
 ) {
     let mut has_reported_mismatch = false;
@@ -213,13 +268,13 @@ async fn run_link<P: Protocol>(
             open_framed_stream(connector.connect(&address).await?, P::get_versions(), &local_name)
                 .await
         };
-        match timeout(HANDSHAKE_TIMEOUT, connect)
-            .await
-            .unwrap_or_else(|elapsed| Err(elapsed.into()))
-        {
+        let result = timeout(HANDSHAKE_TIMEOUT, connect).await;
+        let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        state.is_unreachable.store(result.is_err(), Ordering::Relaxed);
+        match result {
             Ok((_, stream)) => {
                 let error =
-                    run_calls(stream, lane, &writer_slot, &is_expired, first, &mut queue).await;
+                    run_calls(stream, lane, &state, &reply_handler, first, &mut queue).await;
                 if error.kind() == io::ErrorKind::InvalidData {
                     tracing::warn!(address, %error, "closed a peer connection");
                 } else {
@@ -253,33 +308,39 @@ async fn run_link<P: Protocol>(
 async fn run_calls<P: Protocol>(
     stream: FramedStream,
     lane: Lane,
-    writer_slot: &WriterSlot,
-    is_expired: &AtomicBool,
+    LinkState { writer_slot, is_expired, .. }: &LinkState,
+    reply_handler: &ReplyHandler<P>,
     first: Outgoing<P>,
     queue: &mut mpsc::UnboundedReceiver<Outgoing<P>>,
 ) -> io::Error {
     let pending = Mutex::new(HashMap::<u64, (Reply<P>, Reservation)>::new());
-    let was_used = AtomicBool::new(false);
-    let prepare_frame = |outgoing: Outgoing<P>| {
-        was_used.store(true, Ordering::Relaxed);
-        match outgoing {
-            Outgoing::Frame { call: Some((_, reply)), .. } if reply.is_closed() => None,
-            Outgoing::Frame { frame, call, reservation, .. } => {
-                if let Some((call_id, reply)) = call {
-                    pending.lock().insert(call_id, (reply, reservation));
-                }
-                Some(frame)
+    let prepare_frame = |outgoing: Outgoing<P>| match outgoing {
+        Outgoing::Frame { call: Some((_, reply)), .. } if reply.is_closed() => None,
+        Outgoing::Frame { frame, call, reservation, .. } => {
+            if let Some((call_id, reply)) = call {
+                pending.lock().insert(call_id, (reply, reservation));
             }
-            Outgoing::Cancel(call_id) => {
-                let was_sent = pending.lock().remove(&call_id).is_some();
-                was_sent.then(|| codec::encode(&CallerFrame::<(), ()>::Cancel { call_id }).into())
-            }
+            Some(frame)
+        }
+        Outgoing::Cancel(call_id) => {
+            let was_sent = pending.lock().remove(&call_id).is_some();
+            was_sent.then(|| codec::encode(&CallerFrame::<(), ()>::Cancel { call_id }).into())
         }
     };
-    let handle_frame = |frame: ResponseFrame<IfKnown<P::Response>>, _| {
+    let handle_frame = |frame: CalleeFrame<IfKnown<P::Response>, IfKnown<P::Message>>, _| {
+        let result = match frame.body {
+            CalleeBody::Response(IfKnown(response)) => {
+                response.ok_or_else(|| "this build does not know the response".to_owned())
+            }
+            CalleeBody::Failure(reason) => Err(reason),
+            CalleeBody::Message(IfKnown(message)) => {
+                if let Some((handle_message, message)) = reply_handler.get().zip(message) {
+                    handle_message(message);
+                }
+                return;
+            }
+        };
         if let Some((reply, _)) = pending.lock().remove(&frame.call_id) {
-            let describe_unknown = || "this build does not know the response".to_owned();
-            let result = frame.result.and_then(|response| response.0.ok_or_else(describe_unknown));
             let _ = reply.send(result.map_err(TransportFailure::Other));
         }
     };
@@ -288,9 +349,9 @@ async fn run_calls<P: Protocol>(
         loop {
             sleep(if is_discovery { DISCOVERY_CONNECTION_TTL } else { IDLE_TIMEOUT }).await;
             is_expired.store(is_discovery, Ordering::Relaxed);
-            if pending.lock().is_empty()
-                && (is_discovery || !was_used.swap(false, Ordering::Relaxed))
-            {
+            let was_used = (writer_slot.lock().as_mut())
+                .is_some_and(|writer| std::mem::take(&mut writer.was_used));
+            if pending.lock().is_empty() && (is_discovery || !was_used) {
                 return io::Error::other("the connection is idle");
             }
         }

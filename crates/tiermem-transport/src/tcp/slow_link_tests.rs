@@ -40,7 +40,9 @@ impl Protocol for Counters {
 }
 
 impl Handler<Counters> for Counters {
-    fn handle_message(&self, (): ()) {}
+    fn handle_message(&self, (): ()) -> bool {
+        true
+    }
 
     async fn handle_request(&self, (_, size): (Bytes, usize)) -> Bytes {
         self.call_count.fetch_add(1, Relaxed);
@@ -70,7 +72,11 @@ async fn forward_bytes(
 async fn abandon_calls(request: (Bytes, usize)) -> Arc<Counters> {
     let (counters, tasks) = (Arc::new(Counters::default()), Tasks::default());
     let (listener, server_address) = bind_listener().await;
-    serve_peers(listener, Default::default(), "server", counters.clone(), &tasks);
+    Transport::new("server", Default::default(), &tasks).serve_peers(
+        listener,
+        Default::default(),
+        counters.clone(),
+    );
     let ((proxy, address), proxy_counters) = (bind_listener().await, counters.clone());
     tokio::spawn(async move {
         loop {

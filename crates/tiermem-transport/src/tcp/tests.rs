@@ -27,8 +27,8 @@ impl<const VERSION: u32> Protocol for Echo<VERSION> {
 }
 
 impl Handler<Echo> for mpsc::UnboundedSender<u32> {
-    fn handle_message(&self, message: u32) {
-        let _ = self.send(message);
+    fn handle_message(&self, message: u32) -> bool {
+        self.send(message).is_ok()
     }
 
     async fn handle_request(&self, (delay, data): (Duration, Bytes)) -> Bytes {
@@ -47,7 +47,11 @@ pub(super) async fn bind_listener() -> (Arc<TcpListener>, String) {
 
 fn start_server(listener: Arc<TcpListener>) -> (Tasks, mpsc::UnboundedReceiver<u32>) {
     let (tasks, (sender, messages)) = (Tasks::default(), mpsc::unbounded_channel());
-    serve_peers(listener, Default::default(), "server", Arc::new(sender), &tasks);
+    Transport::<Echo>::new("server", Default::default(), &tasks).serve_peers(
+        listener,
+        Default::default(),
+        Arc::new(sender),
+    );
     (tasks, messages)
 }
 
@@ -86,8 +90,8 @@ impl Protocol for Messages {
 }
 
 impl Handler<Messages> for mpsc::UnboundedSender<(usize, usize, Bytes)> {
-    fn handle_message(&self, message: (usize, usize, Bytes)) {
-        let _ = self.send(message);
+    fn handle_message(&self, message: (usize, usize, Bytes)) -> bool {
+        self.send(message).is_ok()
     }
 
     async fn handle_request(&self, (): ()) {}
@@ -103,7 +107,11 @@ async fn direct_partial_and_queued_writes_keep_the_order_of_each_sender() {
     let (listener, address) = bind_listener().await;
     let (tasks, (sender, mut messages)) =
         (Tasks::default(), mpsc::unbounded_channel::<(_, _, _)>());
-    serve_peers::<Messages>(listener, Default::default(), "server", Arc::new(sender), &tasks);
+    Transport::<Messages>::new("server", Default::default(), &tasks).serve_peers(
+        listener,
+        Default::default(),
+        Arc::new(sender),
+    );
     let transport = Transport::<Messages>::new("caller", Default::default(), &tasks);
     transport.call(&address, Lane::Raft, ()).await.unwrap();
     let send_messages = |sender| {

@@ -56,8 +56,9 @@ impl Protocol for NewProtocol {
 }
 
 impl Handler<OldProtocol> for Notify {
-    fn handle_message(&self, _: OldCall) {
+    fn handle_message(&self, _: OldCall) -> bool {
         self.notify_one();
+        true
     }
 
     async fn handle_request(&self, call: OldCall) -> OldCall {
@@ -72,12 +73,10 @@ impl Handler<OldProtocol> for Notify {
 async fn unknown_calls_messages_responses_and_fields_keep_the_connection() {
     let listener = Arc::new(TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (address, tasks) = (listener.local_addr().unwrap().to_string(), Tasks::default());
-    serve_peers::<OldProtocol>(
+    Transport::<OldProtocol>::new("old", Default::default(), &tasks).serve_peers(
         listener,
         Default::default(),
-        "old",
         Arc::new(Notify::new()),
-        &tasks,
     );
     let transport = Transport::<NewProtocol>::new("new", Default::default(), &tasks);
     let send_call = |call| transport.call(&address, Lane::Foreground, call);
