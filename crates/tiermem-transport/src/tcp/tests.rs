@@ -185,8 +185,10 @@ async fn other_version_is_refused_with_both_versions() {
 async fn malformed_input_closes_only_its_connection() {
     let (listener, address) = bind_listener().await;
     let _server = start_server(listener);
+    let mut unknown_frame = [9; 13];
+    super::framing::Framing::Checksummed.write_header(&mut unknown_frame[..12], &[9]);
     let cases: [(bool, &[u8]); 3] =
-        [(false, b"GET / HTTP/1.1\r\n\r\n"), (true, &[0xFF; 4]), (true, &[0, 0, 0, 1, 9])];
+        [(false, b"GET / HTTP/1.1\r\n\r\n"), (true, &[0xFF; 12]), (true, &unknown_frame)];
     for (has_handshake, bytes) in cases {
         let mut stream = TcpStream::connect(&address).await.unwrap();
         if has_handshake {
