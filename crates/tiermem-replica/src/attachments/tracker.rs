@@ -79,6 +79,8 @@ pub(crate) struct AttachmentTracker {
     checkpoint: Option<(u64, u64)>,
     /// No earlier payload is unlocated. A scan starts here, past the tombstones of their rows.
     first_slot: Slot,
+    /// The applied index of the state that `first_slot` describes.
+    examined_index: u64,
     search: Option<SlotSearch>,
     next_retry_tick: u64,
     backlog_end_tick: u64,
@@ -208,7 +210,7 @@ impl AttachmentTracker {
         applied: &AppliedState,
         tick_count: u64,
     ) {
-        if self.located_index < applied.index {
+        if self.examined_index < applied.index {
             let _ = host.member.check_index(self.advance_located_index(host, shard, applied.index));
         }
         replica.set_located_index(self.located_index);
@@ -275,7 +277,7 @@ impl AttachmentTracker {
         shard: &Shard,
         applied_index: u64,
     ) -> Result<()> {
-        if !self.finish_search()? {
+        if !self.finish_search()? || self.examined_index == applied_index {
             return Ok(());
         }
         let (rows, start) = (shard.take_stored_snapshot().rows, self.first_slot);
@@ -311,6 +313,7 @@ impl AttachmentTracker {
 
     /// Records the first unlocated payload of the state with `applied_index` and the latest `version`.
     fn record_first_slot(&mut self, applied_index: u64, version: u64, first_slot: Option<Slot>) {
+        self.examined_index = applied_index;
         let Some(first_slot) = first_slot else {
             self.first_slot = Slot { version, ordinal: 0 };
             (self.located_index, self.checkpoint) = (applied_index, None);
