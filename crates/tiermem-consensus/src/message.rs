@@ -54,17 +54,26 @@ impl Envelope {
     /// Whether the message is an append. Appends may be large, and one that overtakes another is
     /// rejected. All other messages are small, and may overtake appends.
     pub fn is_append(&self) -> bool {
-        matches!(&self.body, Body::Raft(message) if message.kind == MessageKind::Append)
+        self.has_kind(MessageKind::Append)
+    }
+
+    /// Whether the message is a heartbeat that starts a read round.
+    pub fn is_read_heartbeat(&self) -> bool {
+        matches!(&self.body, Body::Raft(m) if m.kind == MessageKind::Heartbeat && m.index > 0)
+    }
+
+    fn has_kind(&self, kind: MessageKind) -> bool {
+        matches!(&self.body, Body::Raft(message) if message.kind == kind)
     }
 
     /// Whether the message answers an append.
     pub fn is_append_response(&self) -> bool {
-        matches!(&self.body, Body::Raft(message) if message.kind == MessageKind::AppendResponse)
+        self.has_kind(MessageKind::AppendResponse)
     }
 
     /// Whether the message answers a heartbeat.
     pub fn is_heartbeat_response(&self) -> bool {
-        matches!(&self.body, Body::Raft(message) if message.kind == MessageKind::HeartbeatResponse)
+        self.has_kind(MessageKind::HeartbeatResponse)
     }
 
     /// The index of the last entry that the message carries, if it has any.
@@ -155,6 +164,7 @@ pub(crate) struct RaftMessage {
     pub kind: MessageKind,
     pub term: u64,
     pub log_term: u64,
+    /// In a heartbeat, the read round that it starts, or 0.
     pub index: u64,
     pub commit: u64,
     pub commit_term: u64,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
-use tiermem_consensus::RecoveryState;
+use tiermem_consensus::{Envelope, RecoveryState};
 use tiermem_member::Member;
-use tiermem_proto::{Error, ErrorKind, GroupKey, Result, ShardId};
+use tiermem_proto::{Error, ErrorKind, GroupKey, NodeId, Result, ShardId};
 use tiermem_shard::Outcome;
 use tiermem_storage::dram::DramTier;
 use tiermem_storage::segment::SegmentStore;
@@ -35,7 +35,7 @@ pub trait ReplicaObserver: Send + Sync {
     fn record_leader_apply(&self, shard: &Shard);
 
     /// Orders the voters of the led `shard` by preference for new entries and their attachments.
-    fn sort_voters(&self, shard: &Shard) -> Vec<tiermem_proto::NodeId>;
+    fn sort_voters(&self, shard: &Shard) -> Vec<NodeId>;
 
     /// A replica is new, or its members have changed.
     fn record_membership_change(&self);
@@ -122,13 +122,32 @@ impl ReplicaHost {
             batch.messages.retain(|(id, _)| !loss.suspends_replica(&member.info.name, *id));
         }
         member.record_contact(&batch);
-        if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {
+        self.answer_heartbeats(from.id, &mut batch.messages);
+        if !batch.messages.is_empty()
+            && let Some(permit) = self.inbox_budget.admit_messages(&batch.messages)
+        {
             let permit = Arc::new(permit);
             for (id, envelope) in batch.messages {
                 self.inbox.send(id, Input::Message(from.id, envelope, permit.clone()));
             }
         }
         true
+    }
+
+    /// Sends one batch to each of the nodes. It does not block.
+    pub(crate) fn send_messages(
+        &self,
+        batches: impl IntoIterator<Item = (NodeId, Vec<(ShardId, Envelope)>)>,
+    ) {
+        let (member, map) = (&self.member, self.member.get_map());
+        let (sender_state, extension) = (member.get_own_state(), member.get_sender_extension());
+        for (to, messages) in batches {
+            if let Some(address) = member.cluster.addresses.resolve_address(&map, to) {
+                let route = member.get_route(to);
+                let batch = RaftBatch { route, sender_state, messages, extension };
+                member.environment.network.send_raft(&address, batch);
+            }
+        }
     }
 
     /// Counts a commit of a led shard for [`Self::is_cpu_bound`].

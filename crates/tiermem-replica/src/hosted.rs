@@ -88,6 +88,7 @@ impl HostedReplica {
             load: Default::default(),
             request_count: Default::default(),
             has_late_holder: Default::default(),
+            has_current_contact: Default::default(),
             inbox: host.inbox.clone(),
             index: host.member.environment.index.clone(),
             view: RwLock::new(create_view(&replica, &row, false)),

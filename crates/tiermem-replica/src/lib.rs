@@ -12,6 +12,7 @@ mod early_rows;
 mod event_loop;
 mod floor_batches;
 mod floors;
+mod heartbeats;
 mod hedge_delay;
 mod host;
 mod hosted;

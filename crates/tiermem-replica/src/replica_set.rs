@@ -6,12 +6,12 @@ mod ticks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tiermem_consensus::{Envelope, Output, Tombstone};
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_storage::Result;
 use tiermem_storage::log::{LogWrite, StoredLog};
-use tiermem_transport::RaftBatch;
 use tokio::time::Instant;
 
 use crate::host::{ReplicaHost, ReplicaObserver};
@@ -271,6 +271,8 @@ impl ReplicaSet {
         let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
         let term_state = hosted.replica.get_term_state().filter(|_| output.removal.is_none());
         hosted.shard.publish_term_state(term_state);
+        let has_current_contact = hosted.replica.has_current_contact();
+        hosted.shard.has_current_contact.store(has_current_contact, Ordering::Relaxed);
         for (to, envelope) in output.messages.drain(..) {
             hosted.latency_samples.record_message(to, &envelope);
             self.outgoing.entry(to).or_default().push((id, envelope));
@@ -312,18 +314,8 @@ impl ReplicaSet {
         if !self.log_batch.writes.is_empty() {
             self.log_writer.submit(std::mem::take(&mut self.log_batch));
         }
-        if self.outgoing.is_empty() {
-            return;
-        }
-        let (host, map) = (&self.host, self.host.member.get_map());
-        let sender_state = host.member.get_own_state();
-        for (to, messages) in std::mem::take(&mut self.outgoing) {
-            if let Some(address) = host.member.cluster.addresses.resolve_address(&map, to) {
-                let (route, extension) =
-                    (host.member.get_route(to), host.member.get_sender_extension());
-                let batch = RaftBatch { route, sender_state, messages, extension };
-                host.member.environment.network.send_raft(&address, batch);
-            }
+        if !self.outgoing.is_empty() {
+            self.host.send_messages(std::mem::take(&mut self.outgoing));
         }
     }
 }

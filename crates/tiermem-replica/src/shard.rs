@@ -93,6 +93,8 @@ pub struct Shard {
     /// A hedge has replaced a holder of new copies. That node may also be a preferred voter, so the voters
     /// are ranked again before the next proposal.
     pub has_late_holder: AtomicBool,
+    /// The result of `Replica::has_current_contact` after the latest poll.
+    pub(crate) has_current_contact: AtomicBool,
     pub(crate) inbox: Inbox,
     pub(crate) index: Arc<dyn Index>,
     pub(crate) view: RwLock<ShardView>,

@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use raft::eraftpb::{Message, MessageType};
 use tiermem_proto::NodeId;
 
-use super::{HEARTBEAT_TICKS, Replica};
+use super::{HEARTBEAT_TICKS, Replica, TermState};
+use crate::message::{Body, MessageKind, RaftMessage};
+use crate::{Envelope, RecoveryState};
 
 /// Only heartbeat responses show a quorum to `check_leader_quorum`, whose timeout is twice as long.
 const MAX_HEARTBEAT_TICKS: u64 = 10;
@@ -51,7 +53,38 @@ impl Heartbeats {
     }
 }
 
+impl TermState {
+    /// The response of the follower with this state, if `request` starts a read round of its awake leader `from`.
+    /// The replica need not receive that heartbeat if it [has current contact](Replica::has_current_contact).
+    pub fn answer_heartbeat(&self, from: NodeId, request: &Envelope) -> Option<Envelope> {
+        let Body::Raft(heartbeat) = &request.body else { return None };
+        let is_expected = request.is_read_heartbeat()
+            && (heartbeat.term, from, request.to_instance)
+                == (self.term, self.leader, self.instance)
+            && !request.is_idle;
+        is_expected.then(|| Envelope {
+            from_instance: self.instance,
+            to_instance: request.from_instance,
+            recovery_state: RecoveryState::Active,
+            replicated_index: 0,
+            body: Body::Raft(RaftMessage {
+                kind: MessageKind::HeartbeatResponse,
+                index: 0,
+                commit: 0,
+                ..heartbeat.clone()
+            }),
+            ..*request
+        })
+    }
+}
+
 impl Replica {
+    /// Whether this awake follower has heard from its leader since its last tick. A further heartbeat would
+    /// then only bring it a commit index sooner.
+    pub fn has_current_contact(&self) -> bool {
+        !self.is_leader() && !self.is_idle() && self.raw.raft.election_elapsed == 0
+    }
+
     /// The ticks since this leader has last sent entries to `node`.
     pub(super) fn measure_append_age(&self, node: NodeId) -> u64 {
         self.tick_count - self.heartbeats.get_sent_messages(node).append_tick

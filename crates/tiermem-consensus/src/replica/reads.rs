@@ -98,6 +98,9 @@ impl Replica {
     fn send_read_heartbeats(&mut self, is_narrow: bool) {
         let first_index = self.raw.raft.msgs.len();
         self.raw.ping();
+        for heartbeat in &mut self.raw.raft.msgs[first_index..] {
+            heartbeat.index = self.reads.started_round;
+        }
         if is_narrow && let Some(preferred) = self.list_ready_voters().get(..NARROW_PEER_COUNT) {
             let is_omitted =
                 |message: &mut Message| !preferred.contains(&NodeId(message.to as u32));

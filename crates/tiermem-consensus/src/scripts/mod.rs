@@ -29,6 +29,7 @@ use std::error::Error;
 use goldenscript::{Command, Runner};
 use tiermem_proto::NodeId;
 
+use crate::TermState;
 use group::{Group, NODES};
 
 impl Runner for Group {
@@ -130,6 +131,35 @@ fn appends_replace_heartbeats_without_a_longer_gap() {
         }
         assert_eq!(heartbeat_counts, expected, "case: {case_name}");
     }
+}
+
+#[test]
+fn term_state_answers_only_the_read_rounds_of_its_leader() {
+    let ([leader, follower, other, ..], mut group) = (NODES, Group::new());
+    group.get_replica(leader).campaign();
+    group.deliver_messages();
+    let take_heartbeats = |group: &mut Group| group.get_replica(leader).poll().unwrap().messages;
+    let get_state = |group: &mut Group, node| group.get_replica(node).get_term_state().unwrap();
+    group.get_replica(leader).broadcast_commit_index();
+    let (_, broadcast) = take_heartbeats(&mut group).remove(0);
+    let read_id = group.get_replica(leader).request_read().unwrap();
+    let heartbeats = take_heartbeats(&mut group);
+    let (state, heartbeat) = (get_state(&mut group, follower), &heartbeats[0].1);
+    assert_eq!(state.answer_heartbeat(leader, &broadcast), None);
+    assert_eq!(state.answer_heartbeat(other, heartbeat), None);
+    assert_eq!(
+        TermState { term: state.term + 1, ..state }.answer_heartbeat(leader, heartbeat),
+        None
+    );
+    assert_eq!(get_state(&mut group, other).answer_heartbeat(leader, heartbeat), None);
+    for ((node, heartbeat), expected) in heartbeats.iter().zip([vec![], vec![read_id]]) {
+        let response = get_state(&mut group, *node).answer_heartbeat(leader, heartbeat).unwrap();
+        group.get_replica(leader).receive(*node, response);
+        assert_eq!(group.get_replica(leader).poll().unwrap().completed_reads, expected);
+    }
+    assert!(group.get_replica(follower).has_current_contact());
+    group.get_replica(follower).tick(&[], &|_| 0);
+    assert!(!group.get_replica(follower).has_current_contact());
 }
 
 #[test]

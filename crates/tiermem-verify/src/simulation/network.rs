@@ -163,8 +163,11 @@ impl Network for SimulatedNetwork {
                 tokio::spawn(async move {
                     cluster.transfer_raft_frame(id, || measure_encoding(&batch)).await;
                     tokio::time::sleep(delay).await;
-                    if let Some(service) = cluster.get_machine(to).get_service() {
-                        service.receive_raft(batch);
+                    if let Some(boot) = cluster.get_machine(to).get_boot()
+                        && let Some(service) = boot.service.get()
+                    {
+                        // A paused node must not answer heartbeats.
+                        boot.tasks.bind(async { service.receive_raft(batch) }).await;
                     }
                 });
             }
