@@ -9,11 +9,11 @@ That order changes only after several ticks.
 |---|---|
 | No change | 54 ms; 51 to 58 with five other seeds |
 | Send entries to the lazy voters at once while a preferred voter lacks a committed entry | 51 ms. The first commits of the stall precede that evidence. |
-| **Hedge the next proposals at once after a hedge has replaced a holder** | 50 ms; 43 to 51 with those seeds |
+| Hedge the next proposals at once after a hedge has replaced a holder | 50 ms; 43 to 51 with those seeds. Each commit still waited for the hedge of its copy. |
+| **Rank the holder last when the hedge starts,** until it acknowledges an append, and rank the voters again before the next proposal | 18 to 20 ms with five seeds, as without a stall |
 
-**Test.** That scenario, with the bound of 50 ms for both stalls. It has no margin: it fails at 51 ms with `TIERMEM_SEED_OFFSET` 1 and 4.
+The last option replaces the one before it. Only the commits that begin before the first hedge still wait for one.
 
-**Open.** Until the order changes, each commit still waits for the hedge of its copy, which is twice the 95th percentile. Ranking a replaced holder last at once would limit that to the first commits
-of a stall. That was not built.
+**Test.** That scenario, with its unchanged bound of 50 ms, and `late_peer_is_last_until_its_next_acknowledgement`.
 
-**Cost.** At most one earlier append to each of two voters for each hedged copy. Those hedges have a budget of 5%. Attachments keep their own budget.
+**Cost.** No message. A new preferred voter needs the uncommitted attachments, and that change keeps its budget.

@@ -7,7 +7,7 @@ A model tester read the changes, and ran a development build as separate process
 | ID | Subject | State |
 |---|---|---|
 | [SERVER-42](server-42-early-rows-omit-restored-rows.md) | Early rows were wrong while the index had a part of their commands. | Fixed |
-| [SERVER-43](server-43-two-hedges-in-one-commit.md) | Two hedges in sequence, which a raised bound had hidden | Partly fixed |
+| [SERVER-43](server-43-two-hedges-in-one-commit.md) | Two hedges in sequence, which a raised bound had hidden | Fixed |
 | [SERVER-41](server-41-synchronous-index-reads-and-logging.md) | An uncached index block on a stalled disk blocks the node. | Open, and now reproduced |
 
 ## What held

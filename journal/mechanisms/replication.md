@@ -32,7 +32,7 @@ A small commit takes one round trip between the nodes. Its bytes go to three nod
    Its Raft log gets the entry only with its next write. Up to 8 KiB of trace records and blobs are *staged* in the segment of the
    short-lived payloads, so that a turn takes one sync. Step 5 writes them again, in one batch, to a segment of long-lived ones.
 3. Applying the entry checks the request ID and the conditions, and assigns the version. The leader then answers.
-4. Every 50 ms, the two lazy voters get the committed entries, without attachments. A late entry goes to them at once, with its attachment.
+4. At most every 100 ms, the two lazy voters get the committed entries, without attachments. A late entry goes to them at once, with its attachment.
    Such hedges, and changes of the preferred voters, may add 1/16 of the attached bytes and 640 KiB/s for each shard. That limit is lifted after
    200 ms without a commit.
 5. The payloads are *unlocated* until the shard has 256 KiB of them, or for 1.5 s. The leader then asks the members for the locations of their
@@ -91,7 +91,8 @@ A late attachment also goes to the lazy voters if it lacks only the write of the
 
 1. The leader confirms its role, without a lease. It runs a round of heartbeats that starts after the
    read has arrived, and that concurrent reads share. While 95% of the confirmations take under 3 ms, a round goes to
-   three of the four other voters, and to all if it is late.
+   three of the four other voters, and to all if it is late. A follower that has heard from the leader in its current tick
+   answers on the task of the connection, from its published term.
 2. It resolves the read in one snapshot of the index.
 3. It fetches exactly those payload IDs: from DRAM, its own disk, a responsive peer, or the archive,
    in that order. It verifies each checksum, and tries the next copy after a failure or the [hedge delay](../../docs/operations/slow-nodes.md#hedges). A
@@ -112,6 +113,12 @@ Two nodes use separate connections for control messages, Raft appends, foregroun
 calls, so bulk data does not queue in front of a heartbeat. A leader has about 2 MiB of entries in flight to
 each follower. A connection holds at most 64 MiB of unanswered requests and 64 MiB of payload responses, and
 drops those whose caller has left.
+
+A frame with only responses to appends and heartbeats returns over the connection of the latest request. It takes the sender's own
+connection if the leader supports only version 7, or if the latest attempt to connect to the leader has failed.
+
+A follower is sent a heartbeat after 100 ms without a heartbeat or an append, and in the next tick if an append is unacknowledged.
+Appends count only while all members replicate normally, and for at most 500 ms.
 
 Client calls, migrations and archive requests pass the [admission control](../../docs/reference/overload.md) of the node. Admitted work
 shares threads, sockets and the disk in arrival order, so the node keeps small calls fast by admitting little else. Large

@@ -39,7 +39,7 @@ once all its replicas have caught up.
 
 A write or read of payloads is also sent to another holder after twice the 95th percentile of recent ones, plus
 2 ms and 10 ms a MB. Writes, local reads and remote reads each have their own percentile, which starts from their first 32 samples. A node hedges at most 5% of its transfers plus 10 a second, after a burst of 100. Replacing an
-unresponsive holder, or a slow one for a read, does not count. After a hedge has replaced a holder of a write, the next entries of that shard go to the lazy voters at once.
+unresponsive holder, or a slow one for a read, does not count. A holder of a write that a hedge replaces ranks last, for copies and for entries, until it acknowledges an append.
 
 ## Stalled holders
 
