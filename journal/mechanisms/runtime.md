@@ -14,7 +14,7 @@ A node has one event loop for every three worker threads. Work that concerns sev
 snapshot, locks the replicas of all loops. A loop writes its messages to the sockets itself, unless earlier ones are still queued.
 
 The *apply thread* computes the row changes of followers from an index snapshot, and the loop then stores them. The loop discards that work and applies the
-entries itself if the replica becomes the leader, splits or changes its members, or if the thread takes more than 200 ms.
+entries itself if the replica becomes the leader, splits or changes its members, or if the thread takes more than 50 ms.
 A node that leads over 1,600 commits/s on the pool applies all entries on its loops.
 
 ## Background work

@@ -1,7 +1,5 @@
 //! Applies committed commands to the state machine of a replica.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tiermem_consensus::{AppliedState, CommittedCommand, TICK_INTERVAL};
 use tiermem_control::ClusterMap;
@@ -18,8 +16,6 @@ use crate::layers::Layers;
 use crate::layout::MAP_KEY;
 use crate::offload::{JobStatus, OffloadedJob};
 
-/// A follower applies its commands at most this often, unless `MAX_DEFERRED_COMMANDS` wait.
-const APPLY_INTERVAL: Duration = TICK_INTERVAL.saturating_mul(4);
 /// Bounds the time for which applying blocks the event loop.
 const MAX_DEFERRED_COMMANDS: usize = 32;
 /// The same for larger commands, such as those of migrations. It is about the size of that many commits.
@@ -137,7 +133,7 @@ impl HostedReplica {
             observer.record_outcomes(&outcomes);
             Some(transaction.into_changes())
         };
-        self.next_apply_time = Instant::now() + APPLY_INTERVAL;
+        self.next_apply_time = Instant::now() + TICK_INTERVAL;
         self.offloaded_batch = Some(OffloadedBatch {
             base_index: self.row.applied.index,
             base_layers: self.row.layers.clone(),
@@ -169,7 +165,7 @@ impl HostedReplica {
     ) -> Result<Option<CommittedSplit>> {
         self.deferred_commands.extend(commands);
         if !self.defer_commands(host) {
-            self.next_apply_time = Instant::now() + APPLY_INTERVAL;
+            self.next_apply_time = Instant::now() + TICK_INTERVAL;
             let mut commands = std::mem::take(&mut self.deferred_commands);
             let index = &host.member.environment.index;
             let rows = self.row.layers.open(index.snapshot());
