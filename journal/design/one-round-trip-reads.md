@@ -56,7 +56,7 @@ Half of the seeds of the simulation read through the client's `confirm_result`, 
 | Four voters have an open stream and no overdue query | Queries | Two slow ones delay nothing. |
 | Three | Queries, and the round of the leader at once | The fourth may only lack a connection. The read takes the faster of both. |
 | Fewer | The round | Such a shard soon has a core. |
-| The leader has answered, and the voters have refused or taken two round trips | Then the round | It also refreshes the map, at most once a second. |
+| The leader has answered, and the voters have refused or taken two round trips | Then the round | After refusals, it also refreshes the map, at most once a second. |
 | The round trip is below 250 us | The round | See the costs below. |
 | The client exceeds 500 reads/s, in bursts of 32 | The round, for the excess | The queries take at most an eighth of a core. |
 | The leader serves over 1,000 reads/s | The round | Those reads share their rounds. |

@@ -64,8 +64,12 @@ impl Client {
         let response = match (queries, response.condition) {
             (_, None) => result,
             (Some(queries), condition) => {
+                let hedge_time = queries.hedge_time;
                 let query_again = |shard_id| {
-                    self.router.record_unconfirmed_read(route);
+                    // Voters that are only late are no sign of an outdated map.
+                    if Instant::now() < hedge_time {
+                        self.router.record_refused_queries(route);
+                    }
                     query_quorum(shard_id)
                 };
                 Box::pin(confirm_result(result, condition, queries, query_again)).await

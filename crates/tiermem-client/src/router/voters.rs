@@ -137,8 +137,9 @@ impl Router {
         None
     }
 
-    /// Notes that the voters have not confirmed a read of the leader at `route`. The shard may have split or moved.
-    pub fn record_unconfirmed_read(self: &Arc<Self>, route: &Route) {
+    /// Notes that the voters have not reported the term of the leader at `route`. The shard may have
+    /// split or moved.
+    pub fn record_refused_queries(self: &Arc<Self>, route: &Route) {
         self.start_probe(&route.connection.peer, super::FORWARDED_PROBE_INTERVAL);
     }
 }
