@@ -64,6 +64,8 @@ pub(crate) struct Attempt {
     pub request_id: Option<RequestId>,
     /// The call has issued `request_id`, and no attempt with it can have been applied.
     pub may_replace_request_id: bool,
+    /// An earlier attempt of the call has failed.
+    pub is_retry: bool,
     /// An attempt that is still queued at this time is not sent: its reply would come too late.
     pub send_deadline: Instant,
     pub progress: Arc<Mutex<Progress>>,
@@ -200,6 +202,7 @@ impl Client {
             route,
             request_id,
             may_replace_request_id: false,
+            is_retry: false,
             send_deadline: self.forwarded_deadline.unwrap_or(deadline - self.options.timeout / 10),
             progress: Arc::default(),
             tenant: self.selected_tenant.clone(),
@@ -248,6 +251,7 @@ impl Client {
             }
             let mut attempt = self.create_attempt(route, state.request_id, deadline);
             attempt.may_replace_request_id = state.may_replace_request_id();
+            attempt.is_retry = attempt_index > 0;
             let start_time = Instant::now();
             let check = async {
                 let Some(requirement) = state.requirement else { return Ok(()) };

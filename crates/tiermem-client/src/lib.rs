@@ -40,6 +40,7 @@ mod fuzzing;
 mod group;
 mod import_window;
 mod late_commits;
+mod leader_change;
 mod listing;
 #[doc(hidden)]
 pub mod locks;

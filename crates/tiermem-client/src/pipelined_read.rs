@@ -2,12 +2,14 @@
 
 use std::sync::atomic::Ordering;
 
-use tokio::time::Instant;
+use futures::FutureExt;
+use tokio::time::{Instant, sleep_until};
 
 use crate::api::pipeline_request::Call;
 use crate::api::pipeline_response::Result as CallResult;
 use crate::api::{PipelineRequest, ReadRequest, ReadResponse, TermQuery, TermReport};
 use crate::call::Attempt;
+use crate::leader_change::wait_for_successor;
 use crate::pipeline::{ResponseReceiver, convert_failure};
 use crate::read_quorum::{Queries, confirm_result};
 use crate::retry::Failure;
@@ -45,16 +47,30 @@ impl Client {
                 }
             }
         };
-        let queries = voters.map(|voters| {
+        let queries = voters.as_ref().map(|voters| {
             let query = TermQuery { shard_id: voters.shard_id, needs_quorum: false };
-            let receivers = voters.connections.iter().map(|voter| voter.send_term_query(query));
+            let receivers =
+                voters.connections.iter().map(|(_, voter)| voter.send_term_query(query));
             Queries {
                 quorum_reply: voters.needs_quorum_query().then(|| query_quorum(voters.shard_id)),
-                voter_replies: receivers.map(receive_voter_reply).collect(),
+                voter_replies: receivers.map(|reply| receive_voter_reply(reply).shared()).collect(),
                 hedge_time: Instant::now() + 2 * voters.round_trip_time,
             }
         });
-        let response = attempt.receive_response(receiver).await?;
+        let find_successor = async {
+            // After a split, the voters of the parent would contradict the leader of the child each time.
+            let queries = queries.as_ref().filter(|_| !attempt.is_retry);
+            let (voters, queries) = voters.as_ref().zip(queries)?;
+            sleep_until(queries.hedge_time).await;
+            let node_ids = voters.connections.iter().map(|(node_id, _)| *node_id);
+            let replies = node_ids.zip(queries.voter_replies.clone());
+            Some(wait_for_successor(route.leader_id?, replies).await)
+        };
+        let response = tokio::select! {
+            biased;
+            response = attempt.receive_response(receiver) => response?,
+            Some(successor) = find_successor => return Err(Error::not_leader(Some(successor)).into()),
+        };
         permit.record_result(response.result.as_ref());
         leader.pipeline.is_node_busy.store(response.is_busy, Ordering::Relaxed);
         let result = match response.result {

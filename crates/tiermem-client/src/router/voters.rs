@@ -31,8 +31,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// The voters that one attempt asks beside the leader.
 pub(crate) struct VoterSelection {
     pub shard_id: u32,
-    /// Three or four.
-    pub connections: Vec<Connection>,
+    /// Three or four, with the IDs of their nodes.
+    pub connections: Vec<(u32, Connection)>,
     /// The highest of their round-trip times.
     pub round_trip_time: Duration,
 }
@@ -94,9 +94,9 @@ impl Router {
             connections: Vec::with_capacity(VOTER_COUNT),
             round_trip_time: Duration::ZERO,
         };
-        for (_, peer) in state.iterate_replicas(target).filter(|(id, _)| *id != leader_id) {
+        for (id, peer) in state.iterate_replicas(target).filter(|(id, _)| *id != leader_id) {
             if let Some((connection, time)) = self.find_responsive_stream(peer, now) {
-                selection.connections.push(connection);
+                selection.connections.push((id, connection));
                 selection.round_trip_time = selection.round_trip_time.max(time);
             }
         }
