@@ -285,6 +285,10 @@ impl Client {
                 && error.kind() == ErrorKind::NotLeader
             {
                 self.router.record_hint(target, &attempt.route, error.detail.leader_id);
+                // The only replicas to which the client is connected may be cut off from the others.
+                if error.detail.leader_id == 0 || attempt_index > 0 {
+                    self.router.refresh_route(target);
+                }
             }
             if let Failure::Rejected(error) = &failure
                 && error.kind() == ErrorKind::Unavailable

@@ -119,6 +119,14 @@ async fn forwarded_call_leaves_an_isolated_node() {
 }
 
 #[tokio::test]
+async fn new_client_leaves_a_seed_that_knows_no_leader() {
+    let cluster = MockCluster::start([]).await;
+    cluster.elect(3);
+    cluster.state.lock().isolated_node_id = 1;
+    assert_eq!(commit_value(&cluster.connect()).await.unwrap().version, 1);
+}
+
+#[tokio::test]
 async fn slow_call_at_a_healthy_forwarder_is_sent_once() {
     let cluster = MockCluster::start([Fault::Delay(Duration::from_millis(1500))]).await;
     cluster.elect(3);

@@ -160,7 +160,9 @@ impl MockNode {
             return Err(Error::unavailable("this node belongs to no cluster").into());
         }
         if is_direct && state.leader_id != self.node_id {
-            return Err(Error::not_leader(Some(NodeId(state.leader_id))).into());
+            let leader = Some(NodeId(state.leader_id));
+            let hint = leader.filter(|_| state.isolated_node_id != self.node_id);
+            return Err(Error::not_leader(hint).into());
         }
         if let Some(identity) = request.metadata().get(CLUSTER_IDENTITY_METADATA_KEY) {
             state.expected_identity = identity.to_str().unwrap().parse().unwrap();
