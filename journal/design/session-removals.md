@@ -37,3 +37,16 @@ A failed removal is not repeated by the adapter, except after a conflict, which 
 
 Random turns, compactions and concurrent calls through seven kinds of class in each language equal those of `SQLiteSession` and `MemorySession`. In TypeScript that also runs as a minified bundle,
 and a restore then yields exactly all items that were ever added. A model of removals, restores and purges runs with and without TTLs.
+
+## Measurements
+
+Python, five local nodes of a build without LTO, with their files in memory, on a busy machine, in one run. The figures are medians in ms. The earlier design was not measured.
+
+| Items | Sessions | Read all | Append | Pop | Clear | Read after the clear | Restore | Purge |
+|---|---|---|---|---|---|---|---|---|
+| 20 of 1 kB | 30 | 1.2 | 2.4 | 2.4 | 2.7 | 1.1 | 2.5 | 3.6 |
+| 1,000 of 1 kB | 10 | 19 | 4.5 | 3.1 | 14 | 2.2 | 15 | 12 |
+| 10,000 of 1 kB | 3 | 242 | 6.3 | 3.6 | 102 | 2.3 | 254 | 213 |
+| 8 of 1 MiB | 5 | 15 | 9.8 | 8.3 | 3.4 | 9.1 | 4.1 | 4.0 |
+
+The first page of a read transfers up to 64 removed items, which shows in the last row.

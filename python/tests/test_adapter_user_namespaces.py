@@ -10,7 +10,7 @@ from cluster import wait_until
 from langgraph.graph import StateGraph
 from langgraph.types import Command, interrupt
 
-from tiermem import InvalidArgumentError
+from tiermem import InvalidArgumentError, PermissionDeniedError
 from tiermem.claude_agent_sdk import TiermemSessionStore
 from tiermem.langgraph import TiermemSaver, TiermemStore
 from tiermem.openai_agents import TiermemSession
@@ -95,6 +95,24 @@ def test_returned_config_selects_the_same_namespace(saver, users):
     assert graph.get_state(state.parent_config).values["notes"] == ["Faro"]
     thread_id = state.config["configurable"]["thread_id"]
     assert saver.get_tuple(create_config(users[1], thread_id=thread_id)) is None
+
+
+def test_token_of_a_user_serves_all_adapters(secure):
+    with secure.connect(secure.create_tenant("users")) as tenant_client:
+        token = tenant_client.sign_token(namespace="bela", expires_in=3600)
+    with secure.connect(token) as client:
+        saver = TiermemSaver(client, namespace=lambda config: config["configurable"]["user_id"])
+        store = TiermemStore(client, namespace=lambda labels: labels[0], group_prefix="store/")
+        graph = create_graph(saver)
+        assert graph.invoke({"notes": ["a"]}, create_config("bela")) == {"notes": ["a"]}
+        store.put(("bela",), "seat", {}, ttl=60)
+        assert ([item.key for item in store.search(("bela",))], store.sweep_ttl()) == (["seat"], 0)
+        for call in (
+            lambda: graph.get_state(create_config("cleo")),
+            lambda: store.search(("cleo",)),
+        ):
+            with pytest.raises(PermissionDeniedError):
+                call()
 
 
 def test_maintenance_stays_within_the_prefix(client, saver, users):

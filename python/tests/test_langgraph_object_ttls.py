@@ -10,7 +10,7 @@ from cluster import wait_until
 from cluster_time import refuse_object_ttls, replace_cluster_time
 
 from tiermem import _group
-from tiermem.langgraph import TiermemStore
+from tiermem.langgraph import TiermemStore, _store_writes
 
 LABELS = ("user",)
 
@@ -103,6 +103,19 @@ def test_overwrite_converts_an_item_with_an_expiry_time(store, group, monkeypatc
     store.put(LABELS, "key", {}, ttl=1e12)
     assert read_object(group).ttl == timedelta(days=365_000)
     assert store.get(LABELS, "key").created_at == created_at
+
+
+def test_sweep_deletes_a_group_whose_last_item_expires_meanwhile(store, group, monkeypatch):
+    store.put(LABELS, "key", {}, ttl=60)
+    replace_cluster_time(monkeypatch, lambda: time.time() + 7200)
+    reset_tags = _store_writes._reset_tags
+
+    def expire_and_reset_tags(*args):
+        group.commit(deletes=["i/key"])
+        return reset_tags(*args)
+
+    monkeypatch.setattr(_store_writes, "_reset_tags", expire_and_reset_tags)
+    assert (store.sweep_ttl(), group.stat().version) == (0, 0)
 
 
 def test_sweep_deletes_the_group_of_expired_items(store, group, monkeypatch):

@@ -1,6 +1,7 @@
 """`TiermemSession` inside the compaction and encryption wrappers of the SDK."""
 
 import asyncio
+import pickle
 import time
 from contextlib import nullcontext, suppress
 from datetime import timedelta
@@ -251,6 +252,12 @@ def test_conditional_replacement_stores_no_plaintext_in_an_empty_session(session
     with suppress(InvalidArgumentError):
         asyncio.run(EncryptedSession("chat", session, "key").replace_items([SUMMARY], if_version=0))
     assert asyncio.run(session.get_items()) == []
+
+
+def test_context_of_a_run_can_be_pickled(session: Any) -> None:
+    context = RunContextWrapper(None)
+    asyncio.run(session.get_items(wrapper=context))
+    assert pickle.loads(pickle.dumps(context)).context is None
 
 
 def test_resumed_run_does_not_hide_a_later_run_with_the_same_context(session: Any) -> None:

@@ -7,7 +7,6 @@ has read it. The turn is complete without that item, so it is omitted in case of
 
 from __future__ import annotations
 
-import weakref
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -25,22 +24,24 @@ from ._types import Put
 _CALL_KEY = "current-call"
 """The metadata of a call without a result, if its run was current. The value is the call's ID."""
 _MAX_CALL_ID_LENGTH = 256
+_ATTRIBUTE = "_tiermem_tail_ids"
+_MAX_SESSION_COUNT = 64
+"""Bounds the state of a context that an application reuses with new session objects."""
 
 
-def get_tail_id(context: RunContextWrapper[Any], session: object) -> int | None:
+def get_tail_id(context: RunContextWrapper[Any], session_key: str) -> int | None:
     """Return the `Tail.compute_id` at which the run of `context` is current, if any."""
-    return _get_tail_ids(context).get(session)
+    return _get_tail_ids(context).get(session_key)
 
 
-def set_tail_id(context: RunContextWrapper[Any], session: object, tail_id: int | None) -> None:
+def set_tail_id(context: RunContextWrapper[Any], session_key: str, tail_id: int | None) -> None:
     # A live `RunState` resumes a shallow copy of the context, which must keep the old value.
-    tail_ids = _get_tail_ids(context).copy()
-    tail_ids[session] = tail_id
-    vars(context)["_tiermem_tail_ids"] = tail_ids
+    others = [entry for entry in _get_tail_ids(context).items() if entry[0] != session_key]
+    vars(context)[_ATTRIBUTE] = dict([*others, (session_key, tail_id)][-_MAX_SESSION_COUNT:])
 
 
-def _get_tail_ids(context: RunContextWrapper[Any]) -> weakref.WeakKeyDictionary[object, int | None]:
-    return vars(context).get("_tiermem_tail_ids") or weakref.WeakKeyDictionary()
+def _get_tail_ids(context: RunContextWrapper[Any]) -> dict[str, int | None]:
+    return vars(context).get(_ATTRIBUTE) or {}
 
 
 def is_input_read(context: RunContextWrapper[Any], limit: int | None) -> bool:

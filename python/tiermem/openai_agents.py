@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import logging
 import sys
+import uuid
 import weakref
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -101,7 +102,7 @@ class TiermemSession(SessionABC):
         self.session_settings = coerce_session_settings(session_settings or {})
         router = NamespaceRouter(client, namespace, group_prefix)
         self._group = router.resolve_key(session_id).get_group(session_id)
-        self._client = client
+        self._client, self._key = client, uuid.uuid4().hex
         self._item_codec = codec
         self._removed_item_ttl = timedelta(microseconds=ttl_us)
 
@@ -123,7 +124,7 @@ class TiermemSession(SessionABC):
             run_tail.row_id = tail.compute_id()
             self._run_start_index, self._has_codec_changed_run = tail.next_index, False
         if input_context:
-            runs.set_tail_id(input_context, self._group, tail.compute_id())
+            runs.set_tail_id(input_context, self._key, tail.compute_id())
         return [] if limit == 0 else _decode_items(self._item_codec, tail.items)
 
     async def add_items(
@@ -144,9 +145,9 @@ class TiermemSession(SessionABC):
                 self._has_codec_changed_run |= _decode_items(self._item_codec, stored) != items
             run_tail.row_id = await self._run_mutation(append) or _UNVERIFIED_TAIL_ID
         elif wrapper:
-            tail_id = runs.get_tail_id(wrapper, self._group)
+            tail_id = runs.get_tail_id(wrapper, self._key)
             append = runs.append_run_items(self._group, items, values, tail_id)
-            runs.set_tail_id(wrapper, self._group, await self._run_mutation(append))
+            runs.set_tail_id(wrapper, self._key, await self._run_mutation(append))
         else:
             await self._run_mutation(session_items.append_values(self._group, values))
 

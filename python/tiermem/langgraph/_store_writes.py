@@ -230,6 +230,9 @@ def sweep_group(
         group = preserve_age(group, idle_time=idle_seconds)
         checked_versions = yield from _correct_provisional_items(namespace, group, objects)
         yield from _reset_tags(group, checked_versions)
+        if objects and all(stored.ttl for stored in objects):
+            # If they have expired since their listing, no tag leads a later sweep here.
+            yield from _delete_if_empty(group)
     return deleted_count
 
 
