@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tiermem_control::RESUME_STEP;
 use tiermem_proto::api::ScrubCounters;
 use tiermem_proto::{Error, FileId, Result, SegmentId, ShardId};
 use tiermem_replica::Shard;
@@ -13,6 +14,7 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{DirectoryEntry, StorageError};
 use tokio::time::Instant;
 
+use crate::holes::has_referenced_hole;
 use crate::scrub_deadlines::StoredDeadlines;
 use crate::scrub_schedule::ScrubSchedule;
 use crate::store::{PayloadStore, list_references};
@@ -66,7 +68,7 @@ pub(crate) async fn run_restart_check(store: Arc<PayloadStore>) {
 /// their damaged segments, and wait for the locations of payloads.
 async fn check_shard(
     store: &Arc<PayloadStore>,
-    shard: &Shard,
+    shard: &Arc<Shard>,
     valid_lengths: &mut BTreeMap<SegmentId, u64>,
     deferred_shards: &mut BTreeSet<ShardId>,
 ) -> Result<Option<Command>> {
@@ -85,6 +87,7 @@ async fn check_shard(
         return Err(deferral);
     }
     let references = list_references(store, &snapshot)?;
+    let has_accepted_loss = snapshot.applied.term >= RESUME_STEP;
     drop(snapshot);
     let mut damaged = Vec::new();
     for (segment, file) in
@@ -95,7 +98,10 @@ async fn check_shard(
             None => measure_valid_length(store, segment).await?,
         };
         valid_lengths.insert(segment, valid_length);
-        if valid_length < file.length {
+        if valid_length < file.length
+            || has_accepted_loss
+                && has_referenced_hole(store, std::slice::from_ref(shard), segment).await?
+        {
             damaged.push(segment);
         }
     }
@@ -165,7 +171,10 @@ pub(crate) async fn run_scrub(store: Arc<PayloadStore>) {
         let valid_length = match store.segments.verify(id, Priority::Scrub).await {
             Ok(entries) => {
                 update_counters(&store, |c| c.verified_bytes += physical_bytes);
-                find_end_offset(&entries)
+                match has_referenced_hole(&store, &store.replicas.list_data_shards(), id).await {
+                    Ok(true) => 0,
+                    Ok(false) | Err(_) => find_end_offset(&entries),
+                }
             }
             Err(error @ (StorageError::Corrupt(_) | StorageError::Unreadable(_))) => {
                 tracing::warn!(%error, "the scrub found a corrupt segment");

@@ -1,5 +1,5 @@
 //! Measures the garbage of segments, and asks the shard leaders to move the live payloads out of
-//! those that `tiermem_placement::compaction` selects.
+//! those that `tiermem_placement::compaction` selects. Only garbage that holes leave counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use tiermem_placement::compaction::{Candidate, HolderSpace, select_segments};
 use tiermem_proto::{FileId, GroupKey, NodeId, SegmentId, ShardId};
 use tiermem_storage::DirectoryEntry;
 use tiermem_storage::scheduler::Priority;
-use tiermem_storage::segment::{CompactionSize, SegmentSummary};
+use tiermem_storage::segment::{CompactionSize, Lifetime, MIN_PUNCHED_BYTES, SegmentSummary};
 use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
 
@@ -69,6 +69,8 @@ pub(crate) struct Compactor {
     /// The compactions that began under a hold, until they have been abandoned or have freed their
     /// segment.
     held_copies: BTreeMap<SegmentId, HeldCopies>,
+    /// The segments for which a search for holes has been requested since they became worth compacting.
+    searched_segments: BTreeSet<SegmentId>,
     device_reports: DeviceReports,
     former_references: FormerReferences,
 }
@@ -88,6 +90,8 @@ struct Layout {
     payloads_per_byte: f64,
     /// The share of the payload bytes that were not known to be dropped when the directory was read.
     undropped_ratio: f64,
+    /// The size of the payloads that are large enough for a hole, also of the freed ones.
+    large_bytes: u64,
 }
 
 impl Layout {
@@ -101,6 +105,12 @@ impl Layout {
         Self {
             expansion: 1.0 + overhead_bytes as f64 / payload_bytes.max(1) as f64,
             undropped_ratio: undropped_bytes as f64 / payload_bytes.max(1) as f64,
+            large_bytes: (entries
+                .iter()
+                .map(|entry| entry.extent.size)
+                .filter(|size| *size >= MIN_PUNCHED_BYTES))
+            .map(u64::from)
+            .sum(),
             payloads_per_byte: entries.len() as f64 / payload_bytes.max(1) as f64,
         }
     }
@@ -146,6 +156,7 @@ impl Compactor {
         let references = merged_references.as_ref().unwrap_or(local_references);
         self.layouts.retain(|id, _| references.contains_key(id));
         self.stable_levels.retain(|id, _| references.contains_key(id));
+        self.searched_segments.retain(|id| references.contains_key(id));
         self.remove_ended_requests(store, references);
         self.held_copies.retain(|id, _| match references.contains_key(id) {
             true => store.segments.is_compacting(*id),
@@ -156,18 +167,6 @@ impl Compactor {
             !segment.is_open && !segment.is_pinned && segment.write_idle_time >= HOLD_PERIOD
         };
         let sealed: BTreeMap<_, _> = segments.iter().filter(is_sealed).map(|s| (s.id, s)).collect();
-        let candidates: Vec<_> = sealed
-            .values()
-            .filter_map(|segment| self.assess_segment(segment, references))
-            .collect();
-        store.segments.update_compactions(|id| {
-            let Some(shards) = local_references.get(&id) else { return Some(0) };
-            Some((shards.values().sum::<u64>() as f64 * self.layouts.get(&id)?.expansion) as u64)
-        });
-        let (running, mut candidates): (Vec<_>, Vec<_>) = candidates
-            .into_iter()
-            .partition(|segment| self.request_times.contains_key(&segment.id));
-        candidates.retain(|segment| self.former_references.allows_compaction(segment.id));
         let available_bytes = store.segments.available_bytes();
         let space = HolderSpace {
             capacity_bytes: match store.segments.is_limited_by_device() {
@@ -177,6 +176,26 @@ impl Compactor {
             available_bytes,
             pending_bytes: 0,
         };
+        let (mut candidates, mut pending_hole_bytes) = (Vec::new(), 0);
+        for id in sealed.keys() {
+            let Some((candidate, hole_bytes)) = self.assess_segment(store, *id, references, space)
+            else {
+                continue;
+            };
+            if hole_bytes == 0 && !candidate.is_worth_compacting(space) {
+                self.searched_segments.remove(id);
+            }
+            pending_hole_bytes += hole_bytes;
+            candidates.push(candidate);
+        }
+        store.segments.update_compactions(|id| {
+            let Some(shards) = local_references.get(&id) else { return Some(0) };
+            Some((shards.values().sum::<u64>() as f64 * self.layouts.get(&id)?.expansion) as u64)
+        });
+        let (running, mut candidates): (Vec<_>, Vec<_>) = candidates
+            .into_iter()
+            .partition(|segment| self.request_times.contains_key(&segment.id));
+        candidates.retain(|segment| self.former_references.allows_compaction(segment.id));
         let min_urgency = if store.erasure.is_urgent() { ERASURE_URGENCY } else { 0.0 };
         store.segments.scheduler().set_space_urgency(space.compute_urgency().max(min_urgency));
         // The directories are read in sequence, so when space is short they must not each wait
@@ -224,7 +243,8 @@ impl Compactor {
                 || compactor.can_copy_held_segment(candidate, references, space)
         };
         candidates.retain(|candidate| has_copy_budget(self, candidate));
-        let pending_bytes = running.iter().chain(&selected).map(|c| c.garbage_bytes).sum();
+        let garbage_bytes: u64 = running.iter().chain(&selected).map(|c| c.garbage_bytes).sum();
+        let pending_bytes = garbage_bytes + pending_hole_bytes;
         selected.extend(select_segments(candidates, HolderSpace { pending_bytes, ..space }));
         for Candidate { id, .. } in selected.into_iter().take(free_count) {
             if backlog_bytes > rate * MAX_BACKLOG_SECONDS {
@@ -237,12 +257,15 @@ impl Compactor {
             if !self.former_references.allows_compaction(id) {
                 continue;
             }
-            let candidate = self.assess_segment(sealed[&id], references);
-            let Some(candidate) =
-                candidate.filter(|candidate| candidate.is_worth_compacting(space))
+            let candidate = self.assess_segment(store, id, references, space);
+            let Some((candidate, _)) =
+                candidate.filter(|(candidate, _)| candidate.is_worth_compacting(space))
             else {
                 continue;
             };
+            if self.wait_for_holes(store, sealed[&id], &candidate, space) {
+                continue;
+            }
             // The payload count is unknown until the directory has been read.
             let members = list_affected_members(store, &candidate, references);
             self.device_reports.refresh_reports(store, &members).await;
@@ -267,6 +290,7 @@ impl Compactor {
                 let copies = HeldCopies { rewritten_bytes: size.rewritten_bytes, max_bytes };
                 self.held_copies.entry(id).or_insert(copies);
             }
+            tracing::debug!(?candidate, "compacting a segment");
             backlog_bytes += estimate_charge_bytes(&candidate);
             self.request_times.insert(id, Instant::now());
             let is_dropped = |id| store.dropped_payloads.contains(id);
@@ -289,6 +313,31 @@ impl Compactor {
             }
         }
         futures::join!(join_all(requests), join_all(former_requests));
+    }
+
+    /// Returns whether the compaction of `candidate` must wait, and then requests a search for holes.
+    fn wait_for_holes(
+        &mut self,
+        store: &PayloadStore,
+        segment: &SegmentSummary,
+        candidate: &Candidate,
+        space: HolderSpace,
+    ) -> bool {
+        let large_bytes = self.layouts[&segment.id].large_bytes.saturating_sub(segment.hole_bytes);
+        if !candidate.prefers_holes(large_bytes)
+            || !store.can_punch_holes()
+            || store.segments.is_compacting(segment.id)
+            || self.searched_segments.contains(&segment.id)
+        {
+            return false;
+        }
+        // Running uploads empty such a segment, and its file can then be reused.
+        let is_emptying = segment.lifetime == Some(Lifetime::UntilUpload) && !candidate.is_stable();
+        if !is_emptying || space.is_short() {
+            self.searched_segments.insert(segment.id);
+            store.holes.request_search(segment.id);
+        }
+        true
     }
 
     /// Includes the payloads that an upload may still commit, once the directory has been read.
@@ -324,13 +373,19 @@ impl Compactor {
         });
     }
 
-    /// Returns `None` for a segment without references.
+    /// Returns the segment as its pending holes will leave it, and their size. Returns `None` for a segment
+    /// without references.
     fn assess_segment(
         &mut self,
-        segment: &SegmentSummary,
+        store: &PayloadStore,
+        id: SegmentId,
         references: &References,
-    ) -> Option<Candidate> {
-        let SegmentSummary { id, physical_bytes, write_idle_time: idle_time, .. } = *segment;
+        space: HolderSpace,
+    ) -> Option<(Candidate, u64)> {
+        // In this order, a hole that is punched in between counts at least once.
+        let pending_bytes = store.holes.get_pending_bytes(id);
+        let segment = store.segments.find_segment(id)?;
+        let SegmentSummary { physical_bytes, write_idle_time: idle_time, .. } = segment;
         let live_bytes: u64 = references.get(&id)?.values().sum();
         let level = self.stable_levels.entry(id).or_insert_with(|| (live_bytes, Instant::now()));
         if (live_bytes as f64) < level.0 as f64 * STABLE_LIVE_RATIO {
@@ -338,14 +393,20 @@ impl Compactor {
         }
         let layout = self.layouts.get(&id);
         let rewritten_bytes = live_bytes as f64 * layout.map_or(1.0, |layout| layout.expansion);
-        Some(Candidate {
+        let garbage_bytes = physical_bytes.saturating_sub(rewritten_bytes as u64);
+        // A hold delays the holes, which a holder that is short of space cannot wait for.
+        let can_wait =
+            (is_quiescent(&segment) || !space.is_short()) && !store.segments.is_compacting(id);
+        let hole_bytes = if can_wait { pending_bytes.min(garbage_bytes) } else { 0 };
+        let candidate = Candidate {
             id,
-            physical_bytes,
-            garbage_bytes: physical_bytes.saturating_sub(rewritten_bytes as u64),
+            physical_bytes: physical_bytes - hole_bytes,
+            garbage_bytes: garbage_bytes - hole_bytes,
             live_payload_count: layout
                 .map_or(0, |layout| (live_bytes as f64 * layout.payloads_per_byte) as u64),
             idle_time,
             stable_time: level.1.elapsed(),
-        })
+        };
+        Some((candidate, hole_bytes))
     }
 }

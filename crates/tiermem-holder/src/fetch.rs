@@ -23,6 +23,7 @@ use tokio::time::Instant;
 
 use crate::check::report_unreadable_segment;
 use crate::hedging::{HEDGE_RETRY_INTERVAL, Transfer};
+use crate::holes::report_freed_copy;
 use crate::store::PayloadStore;
 use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
 
@@ -32,7 +33,8 @@ const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// to the archive only after this time, unless the holder is stalled; see `journal/design/recall.md`.
 const ARCHIVE_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
-/// Reads extents of the segments of the recipient. The reply has a result for each segment.
+/// Reads extents of the segments of the recipient. The reply has a result for each segment, in which
+/// a payload that a hole has freed has no bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct ReadPayloads {
     reads: Vec<(SegmentId, Vec<Extent>)>,
@@ -70,12 +72,12 @@ async fn read_segment(
     extents: &[Extent],
     priority: Priority,
 ) -> Result<Vec<Bytes>> {
-    match store.segments.read(segment, extents, priority).await {
+    match store.segments.read_unfreed(segment, extents, priority).await {
         Err(StorageError::Unreadable(cause)) => {
             store.member.tasks.spawn(report_unreadable_segment(store.clone(), segment));
             Err(StorageError::Unavailable(cause))
         }
-        result => result,
+        result => Ok(result?.into_iter().map(Option::unwrap_or_default).collect()),
     }
 }
 
@@ -258,10 +260,17 @@ impl PayloadStore {
             for (file, indexes, result) in results {
                 match result {
                     Ok(values) => {
+                        let mut freed = Vec::new();
                         for (index, data) in indexes.into_iter().zip(values) {
+                            if data.is_empty() {
+                                freed.push(index);
+                                continue;
+                            }
                             missing_count -= usize::from(progress[index].result.is_err());
                             progress[index].result = Ok(data);
                         }
+                        self.record_freed_copies(payloads, &mut progress, file, &freed);
+                        to_request.extend(freed);
                     }
                     Err(error) => {
                         if matches!(error, StorageError::Corrupt(_) | StorageError::NotFound(_)) {
@@ -284,6 +293,36 @@ impl PayloadStore {
             self.hedging.record_latency(transfer, total_bytes, start_time.elapsed());
         }
         progress.into_iter().map(|progress| progress.result).collect()
+    }
+
+    /// Records that holes have freed the copies in `file` of the payloads at `indexes`. Unlike any other
+    /// error, that says nothing about their neighbors.
+    fn record_freed_copies(
+        &self,
+        payloads: &[(&GroupKey, &PayloadRecord)],
+        progress: &mut [Progress],
+        file: FileId,
+        indexes: &[usize],
+    ) {
+        let FileId::Segment(segment) = file else { return };
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for &index in indexes {
+            let (group, &PayloadRecord { id, size, checksum, ref locations, .. }) = payloads[index];
+            let copies = locations.iter().filter(|copy| copy.file == file);
+            groups.entry(group).or_default().extend(copies.map(|copy| Extent {
+                offset: copy.offset,
+                size,
+                checksum,
+            }));
+            if let Err(error) = &mut progress[index].result {
+                *error = StorageError::NotFound(format!(
+                    "the copy of {id:?} in {segment:?} has been freed"
+                ));
+            }
+        }
+        groups
+            .into_iter()
+            .for_each(|(group, extents)| report_freed_copy(self, group, segment, extents));
     }
 
     /// Returns the indexes of the late payloads whose next copy is requested now. Only a hedge past a
@@ -409,8 +448,10 @@ impl PayloadStore {
         // The holder has verified its disk; this check covers the network.
         for (result, (_, extents)) in results.iter_mut().zip(reads.values()) {
             let is_intact = |values: &Vec<Bytes>| {
-                let checksums = values.iter().map(|data| codec::compute_checksum(data));
-                checksums.eq(extents.iter().map(|extent| extent.checksum))
+                let is_expected = |(data, extent): (&Bytes, &Extent)| {
+                    data.is_empty() || codec::compute_checksum(data) == extent.checksum
+                };
+                values.len() == extents.len() && values.iter().zip(extents).all(is_expected)
             };
             if holder != self.member.id && result.as_ref().is_ok_and(|values| !is_intact(values)) {
                 let message = format!("payloads from node {holder} failed their checksum");

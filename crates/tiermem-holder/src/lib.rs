@@ -1,5 +1,6 @@
 //! The payload copies of one node: it writes and fetches them, pins them for long reads, checks
-//! and scrubs its segments, compacts and deletes them, and erases deleted data from its files.
+//! and scrubs its segments, punches holes into them, compacts and deletes them, and erases deleted
+//! data from its files.
 
 mod check;
 mod compaction;
@@ -12,6 +13,7 @@ mod erasure;
 mod fetch;
 mod former_references;
 mod hedging;
+mod holes;
 mod live_bytes;
 mod payloads;
 mod pins;
@@ -50,6 +52,7 @@ pub fn start_holder(store: &Arc<PayloadStore>) {
     device_reports::register_calls(store);
     erasure::register_calls(store);
     fetch::register_calls(store);
+    holes::register_calls(store);
     unlocated::register_calls(store);
     pins::register_calls(store);
     replicate::register_calls(store);
@@ -61,5 +64,6 @@ pub fn start_holder(store: &Arc<PayloadStore>) {
     tasks.spawn_background(erasure::run(store.clone()));
     tasks.spawn_background(erasure::track_urgency(store.clone()));
     tasks.spawn(devices::run_device_checks(store.clone()));
+    tasks.spawn_background(holes::run(store.clone()));
     tasks.spawn_background(reclaim::run(store.clone()));
 }

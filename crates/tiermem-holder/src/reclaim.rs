@@ -146,17 +146,22 @@ async fn list_key_ranges(store: &PayloadStore, segment: SegmentId) -> Vec<KeyRan
     selected.map(|(_, shard)| shard.range.clone()).collect()
 }
 
+/// Returns the fence of the quiescent segments of this boot. `all` must be a listing of all segments.
+pub(crate) fn create_fence(store: &PayloadStore, all: &[SegmentSummary]) -> SegmentFence {
+    let own_segments = || all.iter().filter(|segment| segment.id.boot == store.member.boot);
+    SegmentFence {
+        boot: store.member.boot,
+        below_sequence: own_segments().map(|segment| segment.id.sequence + 1).max().unwrap_or(0),
+        exceptions: own_segments().filter(|s| !is_quiescent(s)).map(|s| s.id.sequence).collect(),
+    }
+}
+
 async fn release_and_delete(
     store: &Arc<PayloadStore>,
     all: &[SegmentSummary],
     candidates: &BTreeMap<SegmentId, Candidate>,
 ) {
-    let own_segments = || all.iter().filter(|segment| segment.id.boot == store.member.boot);
-    let fence = SegmentFence {
-        boot: store.member.boot,
-        below_sequence: own_segments().map(|segment| segment.id.sequence + 1).max().unwrap_or(0),
-        exceptions: own_segments().filter(|s| !is_quiescent(s)).map(|s| s.id.sequence).collect(),
-    };
+    let fence = create_fence(store, all);
     let map = store.member.get_map();
     let releases = map.data_shards().filter_map(|(id, shard)| {
         let overlapping = (candidates.iter())

@@ -19,6 +19,7 @@ use crate::copy_batch::CopyBatches;
 use crate::dropped::DroppedPayloads;
 use crate::erasure::ErasureState;
 use crate::hedging::Hedging;
+use crate::holes::HoleQueue;
 use crate::pins::PackPins;
 use crate::scrub::ScrubState;
 use crate::space_wait::SpaceWaiters;
@@ -50,6 +51,7 @@ pub struct PayloadStore {
     pub(crate) attachment_backlog: NodeBacklog,
     pub(crate) copy_batches: CopyBatches,
     pub(crate) hedging: Hedging,
+    pub(crate) holes: HoleQueue,
     pub(crate) stalls: HolderStalls,
     pub(crate) space_waiters: SpaceWaiters,
     /// The counters and the archive budget of the scrubs.
@@ -99,6 +101,7 @@ impl PayloadStore {
             attachment_backlog: NodeBacklog::default(),
             copy_batches: CopyBatches::default(),
             hedging: Hedging::default(),
+            holes: HoleQueue::default(),
             stalls: HolderStalls::default(),
             space_waiters: SpaceWaiters::default(),
             scrub: ScrubState::default(),

@@ -109,7 +109,8 @@ impl ReplicaObserver for Node {
         self.store.request_check();
     }
 
-    fn record_outcomes(&self, outcomes: &[Outcome]) {
+    fn record_outcomes(&self, outcomes: &[Outcome], dropped_copies: &[tiermem_shard::DroppedCopy]) {
         self.store.dropped_payloads.record_outcomes(outcomes);
+        self.store.record_dropped_copies(dropped_copies);
     }
 }

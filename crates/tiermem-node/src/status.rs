@@ -148,6 +148,7 @@ pub fn observe_node(service: &NodeService) -> api::NodeStatus {
     status.is_disconnected = node.peer_contact.is_disconnected();
     status.dram_bytes = node.store.dram.used_bytes();
     status.nvme_bytes = node.store.segments.used_bytes();
+    status.nvme_punched_bytes = node.store.segments.get_punched_bytes();
     status.archive_traffic = Some(node.store.packs.get_traffic());
     status.migrations = Some(migrations);
     status.conditions = node.member.warnings.list();

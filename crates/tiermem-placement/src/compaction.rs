@@ -14,6 +14,8 @@ const MIN_IDLE_TIME: Duration = Duration::from_secs(10);
 const TOLERATED_GARBAGE_RATIO: f64 = 0.08;
 /// A segment with this share of garbage frees as much as its compaction writes.
 const SPARSE_GARBAGE_RATIO: f64 = 0.5;
+/// Above this share of garbage, a compaction writes at most a third of what it frees, and leaves a file to reuse.
+const MAX_PUNCHED_GARBAGE_RATIO: f64 = 0.75;
 /// A rewrite adds padding, so a smaller gain may be none.
 const MIN_GAIN_BYTES: u64 = 32 << 10;
 /// Moving a payload costs index work on all replicas, so each must free this much, unless the
@@ -84,6 +86,17 @@ impl Candidate {
         self.garbage_bytes >= self.live_payload_count * MIN_GAIN_BYTES_PER_PAYLOAD
     }
 
+    /// Whether it has stopped losing live bytes.
+    pub fn is_stable(&self) -> bool {
+        self.stable_time >= MIN_IDLE_TIME
+    }
+
+    /// Whether holes are tried before a compaction, if the payloads that they can free have `large_bytes`.
+    pub fn prefers_holes(&self, large_bytes: u64) -> bool {
+        large_bytes >= self.garbage_bytes / 2
+            && self.compute_garbage_ratio() <= MAX_PUNCHED_GARBAGE_RATIO
+    }
+
     /// Whether the gain of a compaction justifies its cost on a holder with `space`.
     pub fn is_worth_compacting(&self, space: HolderSpace) -> bool {
         let garbage_ratio = self.compute_garbage_ratio();
@@ -91,8 +104,7 @@ impl Candidate {
             // A segment whose payloads are still being overwritten or uploaded gets cheaper by
             // waiting. The less space is available, the less it can wait.
             let available_ratio = space.compute_available_ratio();
-            self.stable_time >= MIN_IDLE_TIME
-                || garbage_ratio >= available_ratio / MIN_AVAILABLE_RATIO
+            self.is_stable() || garbage_ratio >= available_ratio / MIN_AVAILABLE_RATIO
         } else {
             self.idle_time >= MIN_IDLE_TIME
                 && (self.has_low_metadata_cost() || garbage_ratio >= SPARSE_GARBAGE_RATIO)

@@ -41,7 +41,7 @@ pub trait ReplicaObserver: Send + Sync {
     fn record_membership_change(&self);
 
     /// A replica of a data shard has applied commands with `outcomes`.
-    fn record_outcomes(&self, outcomes: &[Outcome]);
+    fn record_outcomes(&self, outcomes: &[Outcome], dropped_copies: &[tiermem_shard::DroppedCopy]);
 }
 
 /// The replicas on this node, the control group included.

@@ -6,6 +6,7 @@
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, FileId, GroupKey, Location, NodeId, PackId, SegmentId};
+use tiermem_storage::segment::MIN_PUNCHED_BYTES;
 use tiermem_storage::{Result, StorageError};
 
 use crate::file_cache::CachedFile;
@@ -14,6 +15,18 @@ use crate::writer::Writer;
 use crate::{
     FileRecord, GroupRecord, Outcome, PayloadRecord, SegmentFence, ShardRecord, Slot, keys,
 };
+
+/// A copy of at least `MIN_PUNCHED_BYTES` whose reference a command has removed. It only tells the holder
+/// where to look: the command may have been rolled back, and a later one may restore the reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct DroppedCopy {
+    pub segment: SegmentId,
+    pub offset: u64,
+    pub size: u32,
+    /// The payload has no other copy left, so a running read cannot continue without this one.
+    pub is_deleted: bool,
+}
 
 /// Whether the shard holds no reference to `pack` and will accept none. `file` is the row of
 /// `pack` in the same snapshot as `shard`. Once true, it stays true.
@@ -79,6 +92,14 @@ impl Writer<'_> {
             return Err(StorageError::Invariant(message));
         };
         record.live_bytes -= u64::from(size);
+        if let Some(segment) = location.segment().filter(|_| size >= MIN_PUNCHED_BYTES) {
+            self.dropped_copies.push(DroppedCopy {
+                segment,
+                offset: location.offset,
+                size,
+                is_deleted: false,
+            });
+        }
         Ok(())
     }
 
@@ -102,8 +123,17 @@ impl Writer<'_> {
 
     /// Removes the payload row `key` with its references.
     pub fn remove_payload(&mut self, key: &[u8], payload: &PayloadRecord) -> Result<()> {
+        let first_dropped = self.dropped_copies.len();
         for location in &payload.locations {
             self.remove_reference(location, payload.size)?;
+        }
+        if self.dropped_copies.len() > first_dropped {
+            let group = keys::KeyReader::new(&bytes::Bytes::copy_from_slice(key)).read_group()?;
+            // After a split, the other half still refers to the copies of its groups.
+            if !self.shard.range.contains(group.as_bytes()) {
+                self.dropped_copies.truncate(first_dropped);
+            }
+            self.dropped_copies[first_dropped..].iter_mut().for_each(|copy| copy.is_deleted = true);
         }
         if payload.is_unlocated() && !is_planted(Bug::LeakedInlineRow) {
             let key = bytes::Bytes::copy_from_slice(key);

@@ -72,7 +72,7 @@ pub use deletion_filter::{
 };
 pub use dram_entries::DramEntries;
 pub use entry::{check_entry_version, decode_entry, encode_entry};
-pub use files::is_pack_released;
+pub use files::{DroppedCopy, is_pack_released};
 pub use range_deletion::RangeDeletion;
 pub use record::*;
 pub use requirement::*;
@@ -125,6 +125,15 @@ pub fn apply_batch<'a>(
     transaction: &mut Transaction<'_>,
     commands: impl IntoIterator<Item = Result<(&'a Membership, Command)>>,
 ) -> Result<Vec<Outcome>> {
+    apply_and_list_drops(transaction, commands, &mut Vec::new())
+}
+
+/// As [`apply_batch`], and appends to `dropped_copies`.
+pub fn apply_and_list_drops<'a>(
+    transaction: &mut Transaction<'_>,
+    commands: impl IntoIterator<Item = Result<(&'a Membership, Command)>>,
+    dropped_copies: &mut Vec<DroppedCopy>,
+) -> Result<Vec<Outcome>> {
     let mut commands = commands.into_iter().peekable();
     let mut outcomes = Vec::with_capacity(commands.size_hint().0);
     while let Some((membership, command)) = commands.next().transpose()? {
@@ -140,6 +149,7 @@ pub fn apply_batch<'a>(
             outcomes.push(execute_command(&mut writer, command)?);
             writer.finish_command()?;
         }
+        dropped_copies.append(&mut writer.dropped_copies);
         transaction.restore_changes(writer.finish());
     }
     Ok(outcomes)

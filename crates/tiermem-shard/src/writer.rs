@@ -27,6 +27,8 @@ pub(crate) struct Writer<'a> {
     pub files: FileCache,
     /// The payloads that this command removed or skipped.
     pub dropped_payloads: Vec<PayloadId>,
+    /// The large copies that the commands of this writer have dropped.
+    pub dropped_copies: Vec<crate::DroppedCopy>,
     /// The number of garbage rows that this command may still remove.
     pub row_budget: usize,
 }
@@ -55,6 +57,7 @@ impl<'a> Writer<'a> {
             extension: extension.0,
             files: FileCache::default(),
             dropped_payloads: Vec::new(),
+            dropped_copies: Vec::new(),
             row_budget: INLINE_ROW_BUDGET,
         })
     }

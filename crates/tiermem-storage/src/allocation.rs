@@ -9,6 +9,10 @@ use crate::disk::FileName;
 /// The unit of `st_blocks`.
 const STAT_BLOCK_BYTES: u64 = 512;
 
+pub(crate) fn get_allocated_bytes(metadata: &std::fs::Metadata) -> u64 {
+    metadata.blocks() * STAT_BLOCK_BYTES
+}
+
 /// The blocks of all segments in `directory`, without holes and spare files. It blocks.
 pub fn measure_allocated_segment_bytes(directory: &Path) -> io::Result<u64> {
     let mut total_bytes = 0;
@@ -16,7 +20,7 @@ pub fn measure_allocated_segment_bytes(directory: &Path) -> io::Result<u64> {
         let entry = entry?;
         if let Some(FileName::Segment(_)) = entry.file_name().to_str().and_then(FileName::parse) {
             match entry.metadata() {
-                Ok(metadata) => total_bytes += metadata.blocks() * STAT_BLOCK_BYTES,
+                Ok(metadata) => total_bytes += get_allocated_bytes(&metadata),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 Err(error) => return Err(error),
             }

@@ -345,3 +345,37 @@ fn term_queries_are_safe_and_need_each_of_their_rules() {
         );
     }
 }
+
+#[test]
+fn holes_are_safe_and_need_each_of_their_rules() {
+    use tiermem_verify::model::holes::{
+        Bounds, DAMAGE_IS_FOUND, ERASURE_IS_COMPLETE, HOLE_IS_NO_DAMAGE, HoleModel,
+        NEEDED_COPY_EXISTS, READ_KEEPS_ITS_COPY, ROLLBACK_CAN_READ, Rule, SURVIVOR_KEEPS_ITS_COPY,
+    };
+    let check_holes = |removed_rule| {
+        check_model(
+            HoleModel { bounds: Bounds { entries: 5 }, removed_rule },
+            SearchOrder::BreadthFirst,
+            1,
+        )
+    };
+    let model = HoleModel { bounds: Bounds { entries: 4 }, removed_rule: None };
+    assert_safe(&[check_model(model, SearchOrder::DepthFirst, 1)]);
+    let cases = [
+        (Rule::Fence, NEEDED_COPY_EXISTS),
+        (Rule::Range, NEEDED_COPY_EXISTS),
+        (Rule::InheritedFence, NEEDED_COPY_EXISTS),
+        (Rule::UnlocatedPayloads, NEEDED_COPY_EXISTS),
+        (Rule::StoredState, SURVIVOR_KEEPS_ITS_COPY),
+        (Rule::Audit, NEEDED_COPY_EXISTS),
+        (Rule::Hold, READ_KEEPS_ITS_COPY),
+        (Rule::RecordBeforeHole, HOLE_IS_NO_DAMAGE),
+        (Rule::RecordInsteadOfZeros, DAMAGE_IS_FOUND),
+        (Rule::RewriteForErasure, ERASURE_IS_COMPLETE),
+        (Rule::Version, ROLLBACK_CAN_READ),
+    ];
+    for (rule, expected) in cases {
+        let report = check_holes(Some(rule));
+        assert!(report.counterexamples.contains_key(expected), "without {rule:?}: {report:#?}");
+    }
+}

@@ -49,6 +49,7 @@ fn seed_with_all_shapes_replays_exactly() {
         },
         burst_client_count: 64,
         has_large_values: true,
+        has_files: true,
         has_range_reads: true,
         has_upgrade: true,
         has_log_audit: true,

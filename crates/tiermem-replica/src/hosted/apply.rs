@@ -5,7 +5,7 @@ use tiermem_consensus::{AppliedState, CommittedCommand, TICK_INTERVAL};
 use tiermem_control::ClusterMap;
 use tiermem_proto::codec::version::check_readable;
 use tiermem_proto::{Error, ShardId, codec};
-use tiermem_shard::{Command, Outcome};
+use tiermem_shard::{Command, DroppedCopy, Outcome};
 use tiermem_storage::index::{Changes, IndexRead, Transaction};
 use tiermem_storage::{Result, StorageError, catch_violation};
 use tokio::time::Instant;
@@ -128,9 +128,12 @@ impl HostedReplica {
         let (observer, commands) = (self.observer.clone(), self.deferred_commands.clone());
         let compute_changes = move || {
             let mut transaction = Transaction::new(&rows);
-            let result = catch_violation(|| apply_data_commands(&mut transaction, &commands));
+            let mut dropped_copies = Vec::new();
+            let result = catch_violation(|| {
+                apply_data_commands(&mut transaction, &commands, &mut dropped_copies)
+            });
             let Ok((outcomes, None)) = result else { return None };
-            observer.record_outcomes(&outcomes);
+            observer.record_outcomes(&outcomes, &dropped_copies);
             Some(transaction.into_changes())
         };
         self.next_apply_time = Instant::now() + TICK_INTERVAL;
@@ -226,8 +229,9 @@ fn apply_commands(
             commands.iter().map(|command| apply_control(host, transaction, &command.data));
         return Ok((outcomes.collect::<Result<_>>()?, None));
     }
-    let (outcomes, split) = apply_data_commands(transaction, commands)?;
-    observer.record_outcomes(&outcomes);
+    let mut dropped_copies = Vec::new();
+    let (outcomes, split) = apply_data_commands(transaction, commands, &mut dropped_copies)?;
+    observer.record_outcomes(&outcomes, &dropped_copies);
     let outcomes = outcomes.into_iter().chain(split.as_ref().map(|_| Outcome::Done));
     Ok((outcomes.map(Ok).collect(), split))
 }
@@ -236,6 +240,7 @@ fn apply_commands(
 pub(super) fn apply_data_commands(
     transaction: &mut Transaction<'_>,
     commands: &[CommittedCommand],
+    dropped_copies: &mut Vec<DroppedCopy>,
 ) -> Result<(Vec<Outcome>, Option<CommittedSplit>)> {
     let (commands, mut split) = (commands.iter(), None);
     let decoded = commands.map_while(|command| match tiermem_shard::decode_entry(&command.data) {
@@ -246,7 +251,8 @@ pub(super) fn apply_data_commands(
         Ok(decoded) => Some(Ok((&*command.membership, decoded))),
         Err(error) => Some(Err(error.into())),
     });
-    let outcomes = tiermem_shard::apply_batch(transaction, decoded.fuse())?;
+    let outcomes =
+        tiermem_shard::apply_and_list_drops(transaction, decoded.fuse(), dropped_copies)?;
     Ok((outcomes, split))
 }
 

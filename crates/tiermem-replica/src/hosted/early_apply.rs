@@ -128,7 +128,8 @@ impl HostedReplica {
         let mut transaction = Transaction::new(&rows);
         let commands = std::slice::from_ref(&command);
         let (mut outcomes, _) =
-            catch_violation(|| apply_data_commands(&mut transaction, commands)).ok()?;
+            catch_violation(|| apply_data_commands(&mut transaction, commands, &mut Vec::new()))
+                .ok()?;
         let (outcome, changes) = (outcomes.pop()?, transaction.into_changes());
         let writes = changes.to_batch(&[]);
         let row_sizes = writes.iter().map(|(key, v)| key.len() + v.as_ref().map_or(0, Bytes::len));

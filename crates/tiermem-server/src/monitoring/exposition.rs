@@ -129,6 +129,10 @@ impl Families {
             "tier",
             tiers.into_iter().zip(gauges.tier_bytes),
         );
+        self.add_value(
+            ("nvme_punched_bytes_total", "Bytes that holes in segments have freed."),
+            status.nvme_punched_bytes as f64,
+        );
         self.add_counts(
             ("tier_capacity_bytes", "Configured capacity."),
             "tier",

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,12 +14,14 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
 
 use super::aio::AioQueue;
 use super::aligned::AlignedBuffer;
 use super::{BLOCK_BYTES, Disk, Durability, FileName, SpaceReserve};
+use crate::allocation::get_allocated_bytes;
 use crate::failure::is_media_error;
 use crate::{Result, StorageError};
 
@@ -123,18 +126,29 @@ impl DirectDisk {
 impl Disk for DirectDisk {
     async fn list_files(&self) -> Result<Vec<(FileName, u64)>> {
         let files = self.run_blocking(Directory::list_files).await?;
-        files.into_iter().map(|(name, length)| Ok((name, length?))).collect()
+        files.into_iter().map(|(name, metadata)| Ok((name, metadata?.len()))).collect()
     }
 
     async fn list_partly_readable_files(&self) -> Result<Vec<(FileName, Option<u64>)>> {
         let files = self.run_blocking(Directory::list_files).await?.into_iter();
-        let convert_file = |(name, length)| match length {
+        let convert_file = |(name, metadata): (_, Result<fs::Metadata>)| match metadata {
             Err(StorageError::Unreadable(_)) => Ok((name, None)),
-            length => Ok((name, Some(length?))),
+            metadata => Ok((name, Some(metadata?.len()))),
         };
         // A running store may have deleted the file since its directory entry was read.
-        let files = files.filter(|(_, length)| !matches!(length, Err(StorageError::NotFound(_))));
+        let files =
+            files.filter(|(_, metadata)| !matches!(metadata, Err(StorageError::NotFound(_))));
         files.map(convert_file).collect()
+    }
+
+    async fn list_sparse_files(&self) -> Result<Vec<(FileName, u64)>> {
+        let files = self.run_blocking(Directory::list_files).await?.into_iter();
+        let measure_file = |(name, metadata): (_, Result<fs::Metadata>)| {
+            let metadata = metadata.ok()?;
+            let unallocated_bytes = metadata.len().saturating_sub(get_allocated_bytes(&metadata));
+            (unallocated_bytes > 0).then_some((name, unallocated_bytes))
+        };
+        Ok(files.filter_map(measure_file).collect())
     }
 
     async fn create_file(&self, name: FileName) -> Result<()> {
@@ -239,6 +253,28 @@ impl Disk for DirectDisk {
         .await
     }
 
+    async fn punch_holes(&self, name: FileName, ranges: Vec<Range<u64>>) -> Result<bool> {
+        self.run_blocking(move |directory| {
+            let file = directory.open_file(name)?;
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            for Range { start, end } in ranges {
+                match rustix::io::retry_on_intr(|| fallocate(&*file, flags, start, end - start)) {
+                    Ok(()) => {}
+                    Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::PERM | Errno::INVAL) => {
+                        return Ok(false);
+                    }
+                    Err(errno) => {
+                        return Err(directory.describe_inode_error("punch a hole into", name)(
+                            errno.into(),
+                        ));
+                    }
+                }
+            }
+            Ok(true)
+        })
+        .await
+    }
+
     async fn reserve_space(&self, size_bytes: u64) -> Result<()> {
         self.run_blocking(move |Directory { reserve, path, .. }| {
             reserve.allocate_space(path, size_bytes).map_err(|error| {
@@ -317,8 +353,8 @@ impl Directory {
         }
     }
 
-    /// Returns the length of each file, or the error of its `stat`.
-    fn list_files(&self) -> Result<Vec<(FileName, Result<u64>)>> {
+    /// Returns the result of the `stat` of each file.
+    fn list_files(&self) -> Result<Vec<(FileName, Result<fs::Metadata>)>> {
         let describe_error =
             |error| convert_error(&error, format_args!("cannot list {}", self.path.display()));
         let mut files = Vec::new();
@@ -326,8 +362,10 @@ impl Directory {
             let entry = entry.map_err(describe_error)?;
             match entry.file_name().to_str().and_then(FileName::parse) {
                 Some(name) => {
-                    let length = entry.metadata().map(|metadata| metadata.len());
-                    files.push((name, length.map_err(self.describe_inode_error("find", name))));
+                    files.push((
+                        name,
+                        entry.metadata().map_err(self.describe_inode_error("find", name)),
+                    ));
                 }
                 None if !self.settings.reports_unknown_files => {}
                 None => tracing::warn!(path = %entry.path().display(), "ignoring an unknown file"),

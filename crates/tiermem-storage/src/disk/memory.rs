@@ -19,6 +19,13 @@ const BLOCK_LENGTH: usize = BLOCK_BYTES as usize;
 const SECTOR_LENGTH: usize = 512;
 const ZERO_BLOCK: Bytes = Bytes::from_static(&[0; BLOCK_LENGTH]);
 
+/// The content of each block that a hole has freed. Its address tells it from written zeros.
+static HOLE_BLOCK: [u8; BLOCK_LENGTH] = [0; _];
+
+fn is_hole(block: &Bytes) -> bool {
+    std::ptr::eq(block.as_ptr(), HOLE_BLOCK.as_ptr())
+}
+
 /// The disk of a simulated node. Equal seeds and calls give equal results.
 pub struct MemoryDisk {
     state: Mutex<State>,
@@ -33,6 +40,7 @@ struct State {
     capacity_bytes: u64,
     is_out_of_space: bool,
     fails_next_sync: bool,
+    supports_holes: bool,
     /// All reads fail until this time.
     read_error_end: Option<Instant>,
     /// The offsets of the blocks whose reads always fail.
@@ -43,6 +51,7 @@ struct State {
     change_count: u64,
     removal_count: u64,
     creation_count: u64,
+    punch_count: u64,
     inodes: BTreeMap<u64, Inode>,
     names: BTreeMap<FileName, u64>,
     durable_names: BTreeMap<FileName, u64>,
@@ -70,11 +79,20 @@ struct Inode {
     blocks: Vec<Bytes>,
     durable_blocks: Vec<Bytes>,
     unsynced_changes: Vec<(u64, DataChange)>,
+    /// The holes in `blocks`.
+    hole_count: usize,
+}
+
+impl Inode {
+    fn count_holes(&mut self) {
+        self.hole_count = self.blocks.iter().filter(|block| is_hole(block)).count();
+    }
 }
 
 enum DataChange {
     Write { first_block: usize, blocks: Vec<Bytes> },
     Truncate { block_count: usize },
+    Punch(Range<usize>),
 }
 
 impl DataChange {
@@ -86,6 +104,10 @@ impl DataChange {
                 target[*first_block..end].clone_from_slice(blocks);
             }
             Self::Truncate { block_count } => target.resize(*block_count, ZERO_BLOCK),
+            Self::Punch(range) => {
+                let blocks = target.iter_mut().take(range.end).skip(range.start);
+                blocks.for_each(|block| *block = Bytes::from_static(&HOLE_BLOCK));
+            }
         }
     }
 
@@ -93,6 +115,7 @@ impl DataChange {
         match self {
             Self::Write { first_block, blocks } => *first_block..first_block + blocks.len(),
             Self::Truncate { block_count } => *block_count..usize::MAX,
+            Self::Punch(range) => range.clone(),
         }
     }
 
@@ -132,12 +155,14 @@ impl MemoryDisk {
             capacity_bytes: 1 << 40,
             is_out_of_space: false,
             fails_next_sync: false,
+            supports_holes: true,
             read_error_end: None,
             bad_blocks: BTreeSet::new(),
             damaged_inode: None,
             change_count: 0,
             removal_count: 0,
             creation_count: 0,
+            punch_count: 0,
             inodes: BTreeMap::new(),
             names: BTreeMap::new(),
             durable_names: BTreeMap::new(),
@@ -154,6 +179,7 @@ impl MemoryDisk {
         let copy = disk.state.get_mut();
         copy.latency = source.latency.clone();
         copy.capacity_bytes = source.capacity_bytes;
+        copy.supports_holes = source.supports_holes;
         copy.change_count = source.change_count;
         copy.names = source.durable_names.clone();
         let kept_count = copy.random.random_range(0..=source.unsynced_name_changes.len());
@@ -167,7 +193,8 @@ impl MemoryDisk {
             for (_, change) in &inode.unsynced_changes {
                 change.apply_partially(&mut blocks, &mut copy.random);
             }
-            let inode = Inode { durable_blocks: blocks.clone(), blocks, ..Inode::default() };
+            let mut inode = Inode { durable_blocks: blocks.clone(), blocks, ..Inode::default() };
+            inode.count_holes();
             copy.inodes.insert(*inode_number, inode);
         }
         disk
@@ -201,6 +228,11 @@ impl MemoryDisk {
     /// Makes creates and writes fail with ENOSPC, whatever free space the device reports.
     pub fn set_out_of_space(&self, is_out_of_space: bool) {
         self.state.lock().is_out_of_space = is_out_of_space;
+    }
+
+    /// Selects whether the file system can punch holes.
+    pub fn set_supports_holes(&self, supports_holes: bool) {
+        self.state.lock().supports_holes = supports_holes;
     }
 
     /// Makes the next sync of a file or of the directory fail.
@@ -240,6 +272,11 @@ impl MemoryDisk {
         self.state.lock().removal_count
     }
 
+    /// Counts the holes that were punched.
+    pub fn count_punches(&self) -> u64 {
+        self.state.lock().punch_count
+    }
+
     /// Counts the files that were created.
     pub fn count_creations(&self) -> u64 {
         self.state.lock().creation_count
@@ -269,9 +306,12 @@ impl MemoryDisk {
         let state = self.state.lock();
         let inode_number =
             state.durable_names.get(&name).filter(|_| state.names.contains_key(&name))?;
-        let blocks = &state.inodes[inode_number].durable_blocks;
-        Some(read_blocks(blocks, location.offset, size as usize))
-            .filter(|data| data.len() == size as usize)
+        let inode = &state.inodes[inode_number];
+        let end_block = (location.offset + u64::from(size)).div_ceil(BLOCK_BYTES) as usize;
+        let mut blocks =
+            inode.blocks.iter().take(end_block).skip((location.offset / BLOCK_BYTES) as usize);
+        Some(read_blocks(&inode.durable_blocks, location.offset, size as usize))
+            .filter(|data| data.len() == size as usize && !blocks.any(is_hole))
     }
 
     pub(crate) async fn simulate_latency(&self) {
@@ -329,7 +369,8 @@ impl State {
     }
 
     fn get_free_bytes(&self) -> u64 {
-        let block_count: usize = self.inodes.values().map(|inode| inode.blocks.len()).sum();
+        let block_count: usize =
+            self.inodes.values().map(|inode| inode.blocks.len() - inode.hole_count).sum();
         self.capacity_bytes.saturating_sub(block_count as u64 * BLOCK_BYTES)
     }
 
@@ -359,6 +400,9 @@ impl State {
         let number = self.change_count;
         let inode = self.get_inode(name)?;
         change.apply(&mut inode.blocks);
+        if inode.hole_count > 0 || matches!(change, DataChange::Punch(_)) {
+            inode.count_holes();
+        }
         inode.unsynced_changes.push((number, change));
         Ok(())
     }
@@ -389,6 +433,13 @@ impl Disk for MemoryDisk {
         Ok(state.names.keys().map(|name| (*name, state.get_length(*name).ok())).collect())
     }
 
+    async fn list_sparse_files(&self) -> Result<Vec<(FileName, u64)>> {
+        let state = self.state.lock();
+        let files = (state.names.iter())
+            .map(|(name, inode)| (*name, state.inodes[inode].hole_count as u64 * BLOCK_BYTES));
+        Ok(files.filter(|(_, hole_bytes)| *hole_bytes > 0).collect())
+    }
+
     async fn create_file(&self, name: FileName) -> Result<()> {
         self.simulate_latency().await;
         let mut state = self.state.lock();
@@ -410,7 +461,8 @@ impl Disk for MemoryDisk {
     async fn delete_file(&self, name: FileName) -> Result<()> {
         self.simulate_latency().await;
         let mut state = self.state.lock();
-        state.get_inode(name)?.blocks.clear();
+        let inode = state.get_inode(name)?;
+        (inode.blocks, inode.hole_count) = (Vec::new(), 0);
         state.change_name(Some(name), None);
         Ok(())
     }
@@ -493,6 +545,27 @@ impl Disk for MemoryDisk {
         let block_count = (length / BLOCK_BYTES) as usize;
         self.state.lock().change_data(name, DataChange::Truncate { block_count })?;
         self.sync_changes(name).await
+    }
+
+    /// As on a file system, the call opens the file first, and then follows it through any rename.
+    async fn punch_holes(&self, name: FileName, ranges: Vec<Range<u64>>) -> Result<bool> {
+        let inode_number = self.state.lock().get_inode_number(name)?;
+        self.simulate_latency().await;
+        let mut state = self.state.lock();
+        let name =
+            state.names.iter().find(|(_, inode)| **inode == inode_number).map(|(name, _)| *name);
+        let Some(name) = name.filter(|_| state.supports_holes) else {
+            return Ok(state.supports_holes);
+        };
+        for range in ranges {
+            let [first_block, end_block] = [range.start, range.end].map(|offset| {
+                assert!(offset.is_multiple_of(BLOCK_BYTES), "offset={offset} is not block-aligned");
+                (offset / BLOCK_BYTES) as usize
+            });
+            state.punch_count += 1;
+            state.change_data(name, DataChange::Punch(first_block..end_block))?;
+        }
+        Ok(true)
     }
 
     async fn get_free_bytes(&self) -> Result<u64> {

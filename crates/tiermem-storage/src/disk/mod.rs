@@ -1,7 +1,7 @@
 //! A directory of segment files, or of the files of the Raft log.
 //!
 //! Fault model: after a power loss, each sector of an unsynced write is old or new, and an
-//! unsynced create, rename, delete or change of length may be undone. Synced bytes can still be
+//! unsynced create, rename, delete, hole or change of length may be undone. Synced bytes can still be
 //! damaged, so the layer above checksums everything.
 
 mod aio;
@@ -13,6 +13,7 @@ mod reserve;
 mod tests;
 
 use std::fmt;
+use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -107,6 +108,9 @@ pub trait Disk: Send + Sync {
         Ok(files.map(|(name, length)| (name, Some(length))).collect())
     }
 
+    /// Lists the files that are longer than their allocated blocks, with the difference.
+    async fn list_sparse_files(&self) -> Result<Vec<(FileName, u64)>>;
+
     /// Creates an empty file. `name` must not exist.
     async fn create_file(&self, name: FileName) -> Result<()>;
 
@@ -146,6 +150,10 @@ pub trait Disk: Send + Sync {
 
     /// Shortens a file to `length`, a multiple of [`BLOCK_BYTES`], and syncs it.
     async fn truncate(&self, name: FileName, length: u64) -> Result<()>;
+
+    /// Frees `ranges` of whole blocks, which then read as zeros. The length of the file stays. Returns
+    /// false if the file system cannot do that.
+    async fn punch_holes(&self, name: FileName, ranges: Vec<Range<u64>>) -> Result<bool>;
 
     /// Makes all completed writes of a file durable, also those of an earlier process.
     async fn sync_file(&self, name: FileName) -> Result<()> {

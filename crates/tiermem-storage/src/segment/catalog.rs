@@ -2,9 +2,10 @@
 //!
 //! Invariant: an admitted write never takes `used_bytes` beyond the capacity. A write reserves an
 //! upper bound of its size, and a segment is charged for its directory before that is written.
-//! The only exception is an [`Overdraft`].
+//! The exceptions are an [`Overdraft`], and a hole record, whose holes then free more than it takes.
 
 pub(super) mod compactions;
+mod holes;
 mod overdraft;
 pub(super) mod spares;
 
@@ -17,7 +18,7 @@ use tokio::time::Instant;
 use self::overdraft::Overdraft;
 use self::spares::Spares;
 use super::pins::PinTable;
-use super::{SegmentOptions, SegmentSummary};
+use super::{Lifetime, SegmentOptions, SegmentSummary};
 use crate::scheduler::Priority;
 use crate::{Result, StorageError};
 
@@ -26,7 +27,12 @@ const MIB: u64 = 1 << 20;
 const SPACE_ERROR_DURATION: Duration = Duration::from_secs(1);
 
 struct SegmentState {
-    physical_bytes: u64,
+    /// That of the file, with its holes.
+    length: u64,
+    hole_bytes: u64,
+    /// A hole may be punched into its file at any later time.
+    is_excluded_from_reuse: bool,
+    lifetime: Option<Lifetime>,
     is_open: bool,
     last_use: Instant,
     last_write: Instant,
@@ -53,6 +59,11 @@ pub(super) struct Catalog {
     pub is_log_full: bool,
     /// When the write of an attachment last failed for lack of space.
     space_error_time: Option<Instant>,
+    pub supports_holes: bool,
+    /// The bytes that holes have freed since the start.
+    pub punched_bytes: u64,
+    /// The bytes of the holes since the last step of the deletion budget.
+    pub unpaced_hole_bytes: u64,
 }
 
 impl Catalog {
@@ -72,6 +83,9 @@ impl Catalog {
             device_free_bytes: 0,
             is_log_full: false,
             space_error_time: None,
+            supports_holes: true,
+            punched_bytes: 0,
+            unpaced_hole_bytes: 0,
         }
     }
 
@@ -92,29 +106,39 @@ impl Catalog {
             self.last_sequence = self.last_sequence.max(id.sequence);
         }
         let now = Instant::now();
-        let state = SegmentState { physical_bytes, is_open, last_use: now, last_write: now };
-        let old_bytes = self.segments.insert(id, state).map_or(0, |old| old.physical_bytes);
+        let state = self.segments.entry(id).or_insert_with(|| SegmentState::new(now));
+        (state.is_open, state.last_use, state.last_write) = (is_open, now, now);
+        let old_bytes = std::mem::replace(&mut state.length, physical_bytes);
         self.used_bytes = self.used_bytes + physical_bytes - old_bytes;
         self.update_max_segment_bytes(old_bytes, physical_bytes);
         let growth_bytes = physical_bytes.saturating_sub(old_bytes);
         self.device_free_bytes = self.device_free_bytes.saturating_sub(growth_bytes);
     }
 
+    pub fn set_lifetime(&mut self, id: SegmentId, lifetime: Option<Lifetime>) {
+        self.segments.entry(id).and_modify(|state| state.lifetime = lifetime);
+    }
+
     /// Marks a segment as closed, with its final size. Its idle time continues.
     pub fn close_segment(&mut self, id: SegmentId, physical_bytes: u64) {
         let state = self.segments.get_mut(&id).expect("an open segment cannot be deleted");
-        let old_bytes = std::mem::replace(&mut state.physical_bytes, physical_bytes);
+        let old_bytes = std::mem::replace(&mut state.length, physical_bytes);
         state.is_open = false;
         self.used_bytes = self.used_bytes + physical_bytes - old_bytes;
         self.update_max_segment_bytes(old_bytes, physical_bytes);
     }
 
     pub fn remove_segment(&mut self, id: SegmentId) {
-        let old_bytes = self.segments.remove(&id).map_or(0, |state| state.physical_bytes);
-        self.used_bytes -= old_bytes;
-        self.update_max_segment_bytes(old_bytes, 0);
+        let (length, hole_bytes) =
+            self.segments.remove(&id).map_or((0, 0), |s| (s.length, s.hole_bytes));
+        self.update_max_segment_bytes(length, 0);
         self.compactions.remove(&id);
         self.unmeasured.remove(&id);
+        self.lower_used_bytes(length - hole_bytes);
+    }
+
+    fn lower_used_bytes(&mut self, freed_bytes: u64) {
+        self.used_bytes -= freed_bytes;
         self.overdraft = self
             .overdraft
             .map(|overdraft| overdraft.lower_base(self.used_bytes, self.max_segment_bytes));
@@ -205,7 +229,7 @@ impl Catalog {
     fn update_max_segment_bytes(&mut self, old_bytes: u64, new_bytes: u64) {
         self.max_segment_bytes = match old_bytes == self.max_segment_bytes && new_bytes < old_bytes
         {
-            true => self.segments.values().map(|state| state.physical_bytes).max().unwrap_or(0),
+            true => self.segments.values().map(|state| state.length).max().unwrap_or(0),
             false => self.max_segment_bytes.max(new_bytes),
         };
     }
@@ -267,11 +291,25 @@ impl Catalog {
 }
 
 impl SegmentState {
+    fn new(now: Instant) -> Self {
+        Self {
+            length: 0,
+            hole_bytes: 0,
+            is_excluded_from_reuse: false,
+            lifetime: None,
+            is_open: false,
+            last_use: now,
+            last_write: now,
+        }
+    }
+
     fn summarize(&self, id: SegmentId, pins: &PinTable, now: Instant) -> SegmentSummary {
-        let Self { physical_bytes, is_open, last_use, last_write } = *self;
+        let Self { length, hole_bytes, lifetime, is_open, last_use, last_write, .. } = *self;
         SegmentSummary {
             id,
-            physical_bytes,
+            physical_bytes: length - hole_bytes,
+            hole_bytes,
+            lifetime,
             is_open,
             is_pinned: pins.is_pinned(id),
             idle_time: now - last_use,

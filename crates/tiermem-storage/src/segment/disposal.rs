@@ -37,14 +37,16 @@ impl SegmentFiles {
         });
     }
 
-    async fn free_spare(&self, Spare { id, mut length, .. }: Spare) {
-        let name = FileName::Spare(id);
+    async fn free_spare(&self, Spare { id, mut length, hole_bytes, .. }: Spare) {
+        let (name, mut used_bytes) = (FileName::Spare(id), length - hole_bytes);
         while self.free_last_blocks(name, length, 0).await {
             length -= DELETION_STEP_BYTES;
-            self.catalog.lock().record_freed_bytes(DELETION_STEP_BYTES);
+            // The remaining blocks may be anywhere in the file, so `used_bytes` is an upper bound.
+            self.catalog.lock().record_freed_bytes(used_bytes.saturating_sub(length));
+            used_bytes = used_bytes.min(length);
         }
         let result = self.disk.delete_file(name).await;
-        self.catalog.lock().record_freed_bytes(length);
+        self.catalog.lock().record_freed_bytes(used_bytes);
         if let Err(error) = self.stop_if_fatal(result) {
             tracing::warn!(%name, %error, "cannot delete a spare file");
         }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tiermem_proto::SegmentId;
 use tiermem_proto::fault::{Bug, is_planted};
 
+use super::Lifetime;
 use super::catalog::Catalog;
 use super::catalog::spares::Spare;
 use crate::disk::{BLOCK_BYTES, Disk, Durability, FileName};
@@ -60,12 +61,17 @@ impl SegmentFiles {
 
     /// Durably creates an open segment, and returns it with the length of its file, which is 0
     /// unless a spare was reused.
-    pub async fn create_segment(&self, priority: Priority) -> Result<(SegmentId, u64)> {
+    pub async fn create_segment(
+        &self,
+        priority: Priority,
+        lifetime: Option<Lifetime>,
+    ) -> Result<(SegmentId, u64)> {
         let (id, spare) = {
             let mut catalog = self.catalog.lock();
             let id = catalog.allocate_id();
             // Listed at once, so that no listed segment has a later sequence than an unlisted one.
             catalog.update_segment(id, 0, true);
+            catalog.set_lifetime(id, lifetime);
             (id, catalog.take_spare_for(priority))
         };
         let create_file = async {

@@ -4,24 +4,29 @@
 //! write never touches an acknowledged block.
 //!
 //! ```text
-//! segment   = batch* [directory]
+//! segment   = batch* [directory [holes holes]]
 //! batch     = header entry* payload* padding
 //! directory = header (header entry*)* padding offset:u64
+//! holes     = header bitmap padding offset:u64
 //! ```
 //!
 //! The directory is written when the segment is closed. Its body repeats the header and entries
 //! of every batch, and the last 8 bytes of the file are its offset.
+//!
+//! The *hole record* needs cluster version 8. It has two frames of one block, which are overwritten
+//! in turn, and is the union of the valid ones. Bit `i % 8` of byte `i / 8` of the bitmap is set if
+//! block `i` may have been freed. Each frame ends with the offset of the directory too.
 //!
 //! | Header offset | Field | Meaning |
 //! |---|---|---|
 //! | 0 | `magic: [u8; 4]` | `TMSG` |
 //! | 4 | `checksum: u32` | CRC-32C of header bytes 8 to 72, in every version |
 //! | 8 | `version: u32` | 1 |
-//! | 12 | `kind: u32` | 0 for a batch, 1 for the directory |
+//! | 12 | `kind: u32` | 0 for a batch, 1 for the directory, 2 for holes |
 //! | 16 | `node: u32, boot: [u8; 16], sequence: u64` | The segment |
 //! | 44 | `offset: u64` | The position of this frame |
 //! | 52 | `durable_offset: u64` | All bytes before it were synced before this frame was written |
-//! | 60 | `body_length: u32` | The bytes of the entries, or of the directory's body |
+//! | 60 | `body_length: u32` | The bytes of the entries, of the directory's body or of the bitmap |
 //! | 64 | `body_checksum: u32` | Their CRC-32C |
 //! | 68 | `payload_length: u32` | The bytes of the payloads |
 //!
@@ -41,7 +46,8 @@ use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{BootId, GroupKey, NodeId, PayloadId, SegmentId};
 
 use super::SegmentWrite;
-use crate::disk::{FileName, round_up_to_block};
+use super::hole_map::HoleMap;
+use crate::disk::{BLOCK_BYTES, FileName, round_up_to_block};
 use crate::{DirectoryEntry, Extent, Result, StorageError};
 
 const MAGIC: &[u8; 4] = b"TMSG";
@@ -49,6 +55,9 @@ const VERSION: u32 = 1;
 pub(super) const HEADER_BYTES: u64 = 72;
 const HEADER_LENGTH: usize = HEADER_BYTES as usize;
 pub(super) const TRAILER_BYTES: u64 = 8;
+pub(super) const HOLE_RECORD_BYTES: u64 = 2 * BLOCK_BYTES;
+/// It covers 125 MiB, about twice the largest segment.
+pub(super) const MAX_HOLE_MAP_BYTES: u64 = BLOCK_BYTES - HEADER_BYTES - TRAILER_BYTES;
 const HAS_GROUP: u8 = 1;
 const HAS_BOOT: u8 = 2;
 
@@ -56,6 +65,7 @@ const HAS_BOOT: u8 = 2;
 pub(super) enum FrameKind {
     Batch,
     Directory,
+    Holes,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +90,7 @@ impl Header {
             + match self.kind {
                 FrameKind::Batch => compute_batch_bytes(body_bytes, self.payload_length.into()),
                 FrameKind::Directory => compute_directory_bytes(body_bytes),
+                FrameKind::Holes => BLOCK_BYTES,
             }
     }
 
@@ -114,7 +125,11 @@ impl Header {
             return Ok(None);
         }
         let version = fields.get_u32_le();
-        let kind = if fields.get_u32_le() == 0 { FrameKind::Batch } else { FrameKind::Directory };
+        let kind = match fields.get_u32_le() {
+            0 => FrameKind::Batch,
+            2 => FrameKind::Holes,
+            _ => FrameKind::Directory,
+        };
         let header = Self {
             kind,
             segment: SegmentId {
@@ -178,6 +193,12 @@ impl Header {
         }
         (offset == self.offset).then_some(entries)
     }
+
+    /// Decodes the bitmap in the `frame` of this header, or returns `None` if it is damaged.
+    pub fn decode_hole_map(&self, frame: &[u8]) -> Option<HoleMap> {
+        let body = frame.get(HEADER_LENGTH..HEADER_LENGTH + self.body_length as usize)?;
+        (compute_checksum(body) == self.body_checksum).then(|| HoleMap::from_bytes(body))
+    }
 }
 
 /// Appends the entry of `write`. `previous` is the write of the preceding entry, if known.
@@ -204,18 +225,39 @@ pub(super) fn encode_entry(
 
 /// Encodes the directory at `offset`. `body` holds the header and entries of every batch.
 pub(super) fn encode_directory(segment: SegmentId, offset: u64, body: &[u8]) -> Bytes {
+    encode_final_frame(FrameKind::Directory, segment, offset, offset, body)
+}
+
+/// Encodes the frame at `offset` of the hole record.
+pub(super) fn encode_hole_frame(
+    segment: SegmentId,
+    offset: u64,
+    directory_offset: u64,
+    holes: &HoleMap,
+) -> Bytes {
+    encode_final_frame(FrameKind::Holes, segment, offset, directory_offset, holes.as_bytes())
+}
+
+/// Encodes a frame with which the file may end.
+fn encode_final_frame(
+    kind: FrameKind,
+    segment: SegmentId,
+    offset: u64,
+    directory_offset: u64,
+    body: &[u8],
+) -> Bytes {
     let header = Header {
-        kind: FrameKind::Directory,
+        kind,
         segment,
         offset,
-        durable_offset: offset,
+        durable_offset: directory_offset,
         body_length: body.len() as u32,
         body_checksum: compute_checksum(body),
         payload_length: 0,
     };
     let mut frame = header.encode(body);
     frame.resize((compute_directory_bytes(body.len() as u64) - TRAILER_BYTES) as usize, 0);
-    frame.put_u64_le(offset);
+    frame.put_u64_le(directory_offset);
     frame.into()
 }
 

@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - A location is returned only after its bytes and the name of its file have been synced.
-//! - An acknowledged block is never rewritten while its segment exists.
+//! - An acknowledged block is never rewritten while its segment exists. Only a hole frees it earlier.
 //! - Only segments that this store created receive writes, and no name is used twice.
 //! - Every byte that is returned has passed its checksum.
 
@@ -15,6 +15,8 @@ mod files;
 mod format;
 #[cfg(test)]
 mod fuzzing;
+mod hole_map;
+mod holes;
 mod padding;
 mod part;
 mod pins;
@@ -43,6 +45,7 @@ use crate::{DirectoryEntry, Extent, Payload, Result, StorageError, Tasks};
 use catalog::Catalog;
 pub use catalog::compactions::{CompactionSize, DeviceSpace};
 use files::{Reservation, SegmentFiles};
+pub use holes::{HoleDirectory, MIN_PUNCHED_BYTES};
 use part::{Part, WRITER_COUNT};
 pub use pins::{PinCheckpoint, SegmentPin};
 pub use scan::ReadErrorPolicy;
@@ -110,6 +113,10 @@ pub struct SegmentSummary {
     pub id: SegmentId,
     /// The bytes that it takes from the capacity.
     pub physical_bytes: u64,
+    /// The rest of the length of its file.
+    pub hole_bytes: u64,
+    /// That of its payloads, if this boot has written them in the foreground.
+    pub lifetime: Option<Lifetime>,
     /// Whether it may still receive writes.
     pub is_open: bool,
     /// Whether it has a [`SegmentPin`].
@@ -118,6 +125,12 @@ pub struct SegmentSummary {
     pub idle_time: Duration,
     /// As `idle_time`, but `hold` does not reset it.
     pub write_idle_time: Duration,
+}
+
+impl SegmentSummary {
+    fn get_length(&self) -> u64 {
+        self.physical_bytes + self.hole_bytes
+    }
 }
 
 /// The segments of one node.
@@ -129,7 +142,7 @@ pub struct SegmentStore {
 }
 
 impl SegmentStore {
-    /// Lists the segments on `disk` without reading them, and starts the writer.
+    /// Lists the segments on `disk`, reads only their hole records, and starts the writer.
     pub async fn open(
         disk: Arc<dyn Disk>,
         options: SegmentOptions,
@@ -156,6 +169,7 @@ impl SegmentStore {
             retirement_lock: Default::default(),
             tasks: tasks.clone(),
         });
+        files.measure_holes().await?;
         files.refresh_free_bytes().await?;
         let weak_files = Arc::downgrade(&files);
         tasks.spawn(async move {
@@ -173,7 +187,7 @@ impl SegmentStore {
         });
         let segment_bytes = options.compute_segment_bytes();
         let writers = std::array::from_fn(|index| {
-            Writer::spawn(&files, segment_bytes, index == part::BACKGROUND_WRITER)
+            Writer::spawn(&files, segment_bytes, part::get_lifetime(index))
         });
         Ok(Arc::new(Self { files, node: options.node, segment_bytes, writers }))
     }
@@ -240,17 +254,37 @@ impl SegmentStore {
         Ok((locations.collect(), part_locations.into_iter().map(|(_, pin)| pin).collect()))
     }
 
-    /// Reads and verifies `extents`, in order. Neighboring extents share one disk read.
+    /// Reads and verifies `extents`, in order. It fails with `NotFound` if a hole has freed one.
     pub async fn read(
         &self,
         segment: SegmentId,
         extents: &[Extent],
         priority: Priority,
     ) -> Result<Vec<Bytes>> {
-        let length = self.get_measured_summary(segment)?.physical_bytes;
+        let payloads = self.read_unfreed(segment, extents, priority).await?.into_iter();
+        let create_error =
+            |extent| StorageError::NotFound(describe_extent(segment, extent, "has been freed"));
+        payloads
+            .zip(extents)
+            .map(|(data, extent)| data.ok_or_else(|| create_error(extent)))
+            .collect()
+    }
+
+    /// As [`Self::read`], with `None` for each freed payload. Neighboring extents share one disk read.
+    pub async fn read_unfreed(
+        &self,
+        segment: SegmentId,
+        extents: &[Extent],
+        priority: Priority,
+    ) -> Result<Vec<Option<Bytes>>> {
+        let length = self.get_measured_summary(segment)?.get_length();
         let get_end = |extent: &Extent| extent.offset.saturating_add(extent.size.into());
         if let Some(extent) = extents.iter().find(|extent| get_end(extent) > length) {
-            return Err(create_extent_error(segment, extent, "is beyond the end of the file"));
+            return Err(StorageError::Corrupt(describe_extent(
+                segment,
+                extent,
+                "is beyond the end of the file",
+            )));
         }
         let ranges = plan_ranges(extents, READ_LIMITS).into_iter();
         let reads = ranges.map(|PlannedRange { range, extent_indexes }| async move {
@@ -260,7 +294,7 @@ impl SegmentStore {
         });
         let reads: Vec<_> = reads.collect();
         let read_extents = async {
-            let mut payloads = vec![Bytes::new(); extents.len()];
+            let mut payloads = vec![None; extents.len()];
             let mut results = stream::iter(reads).buffer_unordered(READ_CONCURRENCY);
             while let Some((start, data, indexes)) = results.try_next().await? {
                 // Slices would keep the gaps in memory, for as long as the whole read takes.
@@ -271,12 +305,23 @@ impl SegmentStore {
                     let range =
                         (extent.offset - start) as usize..(get_end(extent) - start) as usize;
                     if data.get(range.clone()).map(compute_checksum) != Some(extent.checksum) {
-                        return Err(create_extent_error(segment, extent, "fails its checksum"));
+                        continue;
                     }
-                    payloads[index] = match is_sparse {
+                    payloads[index] = Some(match is_sparse {
                         true => Bytes::copy_from_slice(&data[range]),
                         false => data.slice(range),
-                    };
+                    });
+                }
+            }
+            if payloads.contains(&None) {
+                let holes = self.files.read_hole_record(segment, priority).await?.holes;
+                let mut failed = extents.iter().zip(&payloads).filter(|(_, data)| data.is_none());
+                if let Some((extent, _)) = failed.find(|(extent, _)| !holes.overlaps(extent)) {
+                    return Err(StorageError::Corrupt(describe_extent(
+                        segment,
+                        extent,
+                        "fails its checksum",
+                    )));
                 }
             }
             Ok(payloads)
@@ -296,6 +341,11 @@ impl SegmentStore {
         self.files.catalog.lock().list_segments()
     }
 
+    /// Returns the state of `segment`, unless it has been deleted.
+    pub fn find_segment(&self, segment: SegmentId) -> Option<SegmentSummary> {
+        self.files.catalog.lock().get_summary(segment)
+    }
+
     /// Resets the idle time of `segments`, to delay their collection while an operation uses them.
     pub fn hold(&self, segments: &[SegmentId]) {
         let mut catalog = self.files.catalog.lock();
@@ -308,8 +358,8 @@ impl SegmentStore {
         futures::future::try_join_all(seals).await.map(drop)
     }
 
-    /// Lists the payloads of a closed segment, in offset order. The list of a segment that was
-    /// open during a crash ends before its torn tail; damage before that tail is `Corrupt`.
+    /// Lists the payloads of a closed segment, also the freed ones, in offset order. The list of a
+    /// segment that was open during a crash ends before its torn tail; damage before that tail is `Corrupt`.
     pub async fn read_directory(
         &self,
         segment: SegmentId,
@@ -342,7 +392,7 @@ impl SegmentStore {
     }
 
     /// Reads a whole closed segment and fails with `Corrupt` if a header or a payload before its
-    /// torn tail fails its checksum. Returns the intact payloads: a truncated file, or damage in
+    /// torn tail fails its checksum. Returns the intact and the freed payloads: a truncated file, or damage in
     /// the last batch, looks like a torn tail, so the caller must compare them with its references.
     pub async fn verify(
         &self,
@@ -373,7 +423,7 @@ impl SegmentStore {
         self.wait_for_reply(receiver).await?
     }
 
-    /// The total size of all segments, and of the files that await their deletion in steps.
+    /// The total size of all segments without their holes, and of the files that await their deletion in steps.
     pub fn used_bytes(&self) -> u64 {
         self.files.catalog.lock().get_used_bytes()
     }
@@ -449,7 +499,7 @@ impl SegmentStore {
     }
 
     fn get_summary(&self, segment: SegmentId) -> Result<SegmentSummary> {
-        self.files.catalog.lock().get_summary(segment).ok_or_else(|| {
+        self.find_segment(segment).ok_or_else(|| {
             let name = FileName::Segment(segment);
             StorageError::NotFound(format!("{name} does not exist on node {}", self.node))
         })
@@ -471,7 +521,7 @@ impl SegmentStore {
             let name = FileName::Segment(segment);
             return Err(StorageError::Unavailable(format!("{name} is still open for writes")));
         }
-        Ok(summary.physical_bytes)
+        Ok(summary.get_length())
     }
 
     /// Reports `NotFound` if the segment was deleted during the read, because its file may have
@@ -496,10 +546,8 @@ fn validate_write(SegmentWrite { group, payload, .. }: &SegmentWrite) -> Result<
     Err(StorageError::Corrupt(format!("cannot write {:?}: {problem}", payload.id)))
 }
 
-fn create_extent_error(segment: SegmentId, extent: &Extent, problem: &str) -> StorageError {
+fn describe_extent(segment: SegmentId, extent: &Extent, problem: &str) -> String {
     let Extent { offset, size, .. } = extent;
     let name = FileName::Segment(segment);
-    StorageError::Corrupt(format!(
-        "the payload at offset={offset}, size={size} of {name} {problem}"
-    ))
+    format!("the payload at offset={offset}, size={size} of {name} {problem}")
 }

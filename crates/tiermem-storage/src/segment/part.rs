@@ -2,13 +2,19 @@
 
 use bytes::Bytes;
 
-use super::SegmentWrite;
 use super::format::{self, HEADER_BYTES};
+use super::{Lifetime, SegmentWrite};
 use crate::scheduler::Priority;
 
 /// One foreground writer for each `Lifetime`, and the background writer.
 pub(super) const WRITER_COUNT: usize = 4;
-pub(super) const BACKGROUND_WRITER: usize = 3;
+const BACKGROUND_WRITER: usize = 3;
+
+/// The lifetime of the payloads of a writer. Those of the background writer have any.
+pub(super) fn get_lifetime(writer_index: usize) -> Option<Lifetime> {
+    let lifetimes = [Lifetime::Short, Lifetime::Long, Lifetime::UntilUpload];
+    lifetimes.into_iter().find(|lifetime| *lifetime as usize == writer_index)
+}
 
 /// Payloads of one call that are stored consecutively in one batch.
 #[derive(Default)]

@@ -69,7 +69,7 @@ impl SegmentStore {
     }
 
     /// Pins the segments in the `checkpoint` of an earlier boot, and lists their durable payloads.
-    /// Damage omits only the payloads that it affects.
+    /// Damage and holes omit only the payloads that they affect.
     pub async fn recover_pins(
         &self,
         checkpoint: &PinCheckpoint,
@@ -80,7 +80,7 @@ impl SegmentStore {
             let id = segment.id;
             let Some(length) = policy.filter_result(self.get_closed_length(id))? else { continue };
             let mut scanner = Scanner::new(&self.files, id, length, Priority::Foreground);
-            let entries = match scanner.read_stored_directory().await {
+            let entries = match scanner.read_unfreed_directory().await {
                 Ok(Some(entries)) => entries,
                 Ok(None) | Err(StorageError::Unreadable(_)) => {
                     // After a crash of the process, the last writes are readable but not synced.

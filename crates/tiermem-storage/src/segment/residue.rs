@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use tiermem_proto::SegmentId;
+use tiermem_proto::fault::{Bug, is_planted};
 
 use super::SegmentStore;
 use super::scan::Scanner;
@@ -13,7 +14,8 @@ use crate::{DirectoryEntry, Result};
 const DISPOSAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl SegmentStore {
-    /// As [`Self::read_directory`], but `None` unless the entries account for the whole file.
+    /// As [`Self::read_directory`], but `None` unless the entries account for the whole file. They
+    /// include the freed payloads, whose group keys and outer bytes remain.
     pub async fn read_complete_directory(
         &self,
         segment: SegmentId,
@@ -21,7 +23,10 @@ impl SegmentStore {
     ) -> Result<Option<Vec<DirectoryEntry>>> {
         let length = self.get_closed_length(segment)?;
         let mut scanner = Scanner::new(&self.files, segment, length, priority);
-        let result = scanner.read_stored_directory().await;
+        let result = match is_planted(Bug::HoleAsErasure) {
+            true => scanner.read_unfreed_directory().await,
+            false => scanner.read_stored_directory().await,
+        };
         self.finish_read(segment, result)
     }
 

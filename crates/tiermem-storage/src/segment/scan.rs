@@ -3,12 +3,14 @@
 use bytes::{Buf, Bytes};
 use tiermem_proto::SegmentId;
 use tiermem_proto::codec::compute_checksum;
+use tiermem_proto::fault::{Bug, is_planted};
 
 use super::files::SegmentFiles;
 use super::format::{FrameKind, HEADER_BYTES, Header, TRAILER_BYTES};
+use super::hole_map::HoleMap;
 use crate::disk::{BLOCK_BYTES, FileName};
 use crate::scheduler::{CHUNK_BYTES, Priority};
-use crate::{DirectoryEntry, Result, StorageError};
+use crate::{DirectoryEntry, Extent, Result, StorageError};
 
 const READ_AHEAD_BYTES: u64 = 4 * CHUNK_BYTES;
 
@@ -44,6 +46,8 @@ pub(super) struct Scanner<'a> {
     buffer: Bytes,
     /// 0 after a failed read, so that a bad sector hides no other block.
     read_ahead_bytes: u64,
+    /// The hole record at the latest payload that has failed its checksum.
+    holes: HoleMap,
 }
 
 impl<'a> Scanner<'a> {
@@ -61,11 +65,29 @@ impl<'a> Scanner<'a> {
             buffer_offset: 0,
             buffer: Bytes::new(),
             read_ahead_bytes: READ_AHEAD_BYTES,
+            holes: HoleMap::default(),
         }
     }
 
     /// Returns the stored directory, or `None` if it is absent or damaged.
     pub async fn read_stored_directory(&mut self) -> Result<Option<Vec<DirectoryEntry>>> {
+        Ok(self.read_directory_frame().await?.map(|(_, entries)| entries))
+    }
+
+    /// As [`Self::read_stored_directory`], without the payloads that holes have freed.
+    pub async fn read_unfreed_directory(&mut self) -> Result<Option<Vec<DirectoryEntry>>> {
+        let Some((header, mut entries)) = self.read_directory_frame().await? else {
+            return Ok(None);
+        };
+        if header.get_end_offset() < self.length {
+            let record = self.files.read_hole_record(self.segment, self.priority).await?;
+            entries.retain(|entry| !record.holes.overlaps(&entry.extent));
+        }
+        Ok(Some(entries))
+    }
+
+    /// As [`Self::read_stored_directory`], with the header of the directory.
+    pub async fn read_directory_frame(&mut self) -> Result<Option<(Header, Vec<DirectoryEntry>)>> {
         let last_block = self.read(self.length.saturating_sub(BLOCK_BYTES), BLOCK_BYTES).await?;
         let trailer_start = last_block.len().saturating_sub(TRAILER_BYTES as usize);
         let Ok(offset) = last_block.slice(trailer_start..).try_get_u64_le() else {
@@ -73,14 +95,15 @@ impl<'a> Scanner<'a> {
         };
         match self.read_header(offset).await? {
             Some(header) if header.kind == FrameKind::Directory => {
-                Ok(header.decode_directory(&self.read_body(&header).await?))
+                let entries = header.decode_directory(&self.read_body(&header).await?);
+                Ok(entries.map(|entries| (header, entries)))
             }
             _ => Ok(None),
         }
     }
 
-    /// Reads every batch and lists the payloads before the torn tail. Damage before that tail is
-    /// `Corrupt`.
+    /// Reads every batch and lists the payloads before the torn tail, also the freed ones. Damage
+    /// before that tail is `Corrupt`.
     pub async fn scan_batches(&mut self) -> Result<Vec<DirectoryEntry>> {
         let mut entries = Vec::new();
         let mut offset = 0;
@@ -88,7 +111,7 @@ impl<'a> Scanner<'a> {
             let Some(header) = self.read_header(offset).await? else {
                 break "an invalid header".to_owned();
             };
-            if header.kind == FrameKind::Directory {
+            if header.kind != FrameKind::Batch {
                 return Ok(entries);
             }
             let Some(batch_entries) = header.decode_entries(&self.read_body(&header).await?) else {
@@ -141,10 +164,10 @@ impl<'a> Scanner<'a> {
         let header = self.read_header(offset).await?.filter(|h| h.kind == FrameKind::Batch);
         let Some(header) = header else { return Ok(None) };
         for entry in header.decode_entries(&self.read_body(&header).await?).unwrap_or_default() {
-            let damage = self.find_damaged_payload(std::slice::from_ref(&entry)).await;
+            let is_intact = self.verify_payload(&entry.extent).await;
             let is_deferred = policy == ReadErrorPolicy::Defer
-                && matches!(damage, Err(StorageError::Unreadable(_)));
-            if is_deferred || policy.filter_result(damage)? == Some(None) {
+                && matches!(is_intact, Err(StorageError::Unreadable(_)));
+            if is_deferred || policy.filter_result(is_intact)? == Some(true) {
                 entries.push(entry);
             }
         }
@@ -153,12 +176,28 @@ impl<'a> Scanner<'a> {
 
     async fn find_damaged_payload(&mut self, entries: &[DirectoryEntry]) -> Result<Option<u64>> {
         for DirectoryEntry { extent, .. } in entries {
-            let data = self.read(extent.offset, extent.size.into()).await?;
-            if data.len() != extent.size as usize || compute_checksum(&data) != extent.checksum {
+            if self.holes.overlaps(extent) || self.verify_payload(extent).await? {
+                continue;
+            }
+            self.holes = self.files.read_hole_record(self.segment, self.priority).await?.holes;
+            if !self.holes.overlaps(extent) && !self.has_zeros_as_hole(extent).await? {
                 return Ok(Some(extent.offset));
             }
         }
         Ok(None)
+    }
+
+    async fn has_zeros_as_hole(&mut self, extent: &Extent) -> Result<bool> {
+        if !is_planted(Bug::ZerosAsHole) {
+            return Ok(false);
+        }
+        let data = self.read(extent.offset, extent.size.into()).await?;
+        Ok(data.chunks_exact(BLOCK_BYTES as usize).any(|block| block.iter().all(|byte| *byte == 0)))
+    }
+
+    async fn verify_payload(&mut self, extent: &Extent) -> Result<bool> {
+        let data = self.read(extent.offset, extent.size.into()).await?;
+        Ok(data.len() == extent.size as usize && compute_checksum(&data) == extent.checksum)
     }
 
     async fn read_header(&mut self, offset: u64) -> Result<Option<Header>> {

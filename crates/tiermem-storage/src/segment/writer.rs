@@ -19,6 +19,7 @@ use tiermem_proto::{FileId, Location, SegmentId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use super::Lifetime;
 use super::files::{Reservation, SegmentFiles};
 use super::format::{self, FrameKind, Header};
 use super::padding::create_padding;
@@ -88,6 +89,7 @@ struct CompletedBatch {
 pub(super) struct Writer {
     files: Arc<SegmentFiles>,
     segment_bytes: u64,
+    lifetime: Option<Lifetime>,
     segment: Option<OpenSegment>,
     queue: VecDeque<WriteRequest>,
     in_flight: FuturesOrdered<BoxFuture<'static, CompletedBatch>>,
@@ -104,12 +106,13 @@ impl Writer {
     pub fn spawn(
         files: &Arc<SegmentFiles>,
         segment_bytes: u64,
-        is_background: bool,
+        lifetime: Option<Lifetime>,
     ) -> mpsc::UnboundedSender<Message> {
         let (sender, receiver) = mpsc::unbounded_channel();
         let writer = Self {
             files: files.clone(),
             segment_bytes,
+            lifetime,
             segment: None,
             queue: VecDeque::new(),
             in_flight: FuturesOrdered::new(),
@@ -117,7 +120,7 @@ impl Writer {
             last_close: None,
             last_write_time: Instant::now(),
         };
-        match is_background {
+        match lifetime.is_none() {
             true => files.tasks.spawn_background(writer.run(receiver)),
             false => files.tasks.spawn(writer.run(receiver)),
         }
@@ -195,7 +198,7 @@ impl Writer {
             return;
         }
         if self.segment.is_none() {
-            match self.files.create_segment(priority).await {
+            match self.files.create_segment(priority, self.lifetime).await {
                 Ok((id, spare_length)) => self.segment = Some(OpenSegment::new(id, spare_length)),
                 Err(error) => {
                     let error = self.files.stop_if_fatal(Err(error));

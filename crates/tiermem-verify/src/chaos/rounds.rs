@@ -177,9 +177,11 @@ impl Run {
         let after = self.store.get_statistics();
         let move_count = after.moves.success_count - before.moves.success_count;
         ensure!(move_count > 0, "no move completed in the round");
+        let nodes = self.nemesis.testbed.cluster.get_status().await?.nodes;
+        let punched_bytes = ByteSize(nodes.iter().map(|node| node.nvme_punched_bytes).sum());
         println!(
             "round {round} passed in {:.0?}: {} commits, {} reads, {move_count} moves, \
-             {sample_count} earlier groups, {disk_usage} on disk",
+             {sample_count} earlier groups, {disk_usage} on disk, {punched_bytes} punched by the running nodes",
             start.elapsed(),
             after.commits.success_count - before.commits.success_count,
             after.reads.success_count - before.reads.success_count,

@@ -6,6 +6,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use tiermem_verify::model::cutover::{self, CutoverModel};
 use tiermem_verify::model::early_apply::{self, EarlyApplyModel};
+use tiermem_verify::model::holes::{self, HoleModel};
 use tiermem_verify::model::membership::{self, MembershipModel};
 use tiermem_verify::model::one_round::{self, OneRoundModel};
 use tiermem_verify::model::restart::{self, RestartModel};
@@ -51,6 +52,14 @@ enum ModelCommand {
         #[arg(long, value_name = "RULE", help_heading = "Variants")]
         without: Option<cutover::Rule>,
     },
+    /// Checks a holder that frees one payload of a segment by a hole.
+    Holes {
+        #[command(flatten, next_help_heading = "Bounds")]
+        bounds: holes::Bounds,
+        /// Removes a rule, to show the counterexample that it prevents.
+        #[arg(long, value_name = "RULE", help_heading = "Variants")]
+        without: Option<holes::Rule>,
+    },
     /// Checks a commit whose payload is attached to its entry.
     OneRound {
         #[command(flatten, next_help_heading = "Bounds")]
@@ -79,9 +88,17 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let parse_defaults = |name| clap::Parser::parse_from(["model", name]);
     let commands = match arguments.model {
         Some(command) => vec![command],
-        None => ["restart", "membership", "cutover", "one-round", "early-apply", "term-queries"]
-            .map(parse_defaults)
-            .to_vec(),
+        None => [
+            "restart",
+            "membership",
+            "cutover",
+            "holes",
+            "one-round",
+            "early-apply",
+            "term-queries",
+        ]
+        .map(parse_defaults)
+        .to_vec(),
     };
     let (order, thread_count) = (arguments.order, arguments.threads.get());
     for command in commands {
@@ -96,6 +113,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             }
             ModelCommand::Cutover { bounds, without } => {
                 check_model(CutoverModel { bounds, removed_rule: without }, order, thread_count)
+            }
+            ModelCommand::Holes { bounds, without } => {
+                check_model(HoleModel { bounds, removed_rule: without }, order, thread_count)
             }
             ModelCommand::OneRound { bounds, without } => {
                 check_model(OneRoundModel::new(bounds, without)?, order, thread_count)

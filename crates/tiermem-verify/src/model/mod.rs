@@ -1,4 +1,4 @@
-//! Exhaustive checks of six bounded models, with `stateright`.
+//! Exhaustive checks of bounded models, with `stateright`.
 //!
 //! - [`restart`]: elections, commits and reads under restarts with a current, older or empty disk.
 //! - [`membership`]: the same faults across successive replacements and a split.
@@ -6,11 +6,13 @@
 //! - [`one_round`]: a commit whose payload is attached to its entry.
 //! - [`early_apply`]: a leader that applies committed entries before its own disk has them.
 //! - [`term_queries`]: a read whose client counts the terms of the voters.
+//! - [`holes`]: a holder that frees one payload of a segment.
 //!
 //! Each model has variants without one rule. Their counterexamples show that the check can fail.
 
 pub mod cutover;
 pub mod early_apply;
+pub mod holes;
 pub mod membership;
 pub mod one_round;
 pub mod restart;

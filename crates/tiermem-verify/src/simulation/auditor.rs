@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{BootId, FileId, GroupKey, Location, PackId, PayloadId, ShardId, codec};
 use tiermem_replica::{ShardSnapshot, load_replica_snapshots};
 use tiermem_shard::{
@@ -49,6 +50,9 @@ pub(super) struct Auditor {
     pub backup_objects: BTreeMap<ShardId, Vec<PackId>>,
     /// The uploads that have ever been seen as fenced.
     pub fenced_uploads: BTreeSet<PackId>,
+    /// Whether a shard has been seen at a cluster version with holes, and whether a disk has had one.
+    allows_holes: bool,
+    pub has_seen_hole: bool,
     deletion_count: u64,
     is_invalid: bool,
     /// Faults exceed the guarantees, so a payload may have lost all its copies.
@@ -122,6 +126,8 @@ impl Auditor {
                     let payloads = payloads.map(|(group, _, payload)| (group, payload)).collect();
                     self.newest.insert(shard, (applied.get_position(), payloads));
                     advanced.insert(shard);
+                    let version = query::get_shard_extension(&rows)?.cluster_version;
+                    self.allows_holes |= version.supports(Feature::SEGMENT_HOLES);
                     self.zones.observe_membership(cluster, &applied.membership);
                     self.backup_objects.insert(shard, list_backup_objects(&rows)?);
                     self.fenced_uploads.extend(list_fenced_uploads(&rows, shard)?);
@@ -181,7 +187,10 @@ impl Auditor {
                 markers.check_pack(cluster, pack)?;
             }
         }
-        let disk_deletions = machines.iter().map(|m| m.get_storage().disk.count_removals());
+        let disks = Vec::from_iter(machines.iter().map(|machine| machine.get_storage().disk));
+        self.has_seen_hole |= disks.iter().any(|disk| disk.count_punches() > 0);
+        ensure!(self.allows_holes || !self.has_seen_hole, "a hole precedes cluster version 8");
+        let disk_deletions = disks.iter().map(|disk| disk.count_removals() + disk.count_punches());
         let deletion_count = cluster.archive.count_deletions() + disk_deletions.sum::<u64>();
         let has_deletions = deletion_count != self.deletion_count && !self.ignores_deletions;
         if std::mem::take(&mut self.is_invalid) || has_deletions {

@@ -38,6 +38,7 @@ pub enum CoveragePoint {
     WriteModeChange,
     EarlyApply,
     LostEarlyState,
+    PunchedHole,
 }
 
 impl CoveragePoint {
@@ -67,6 +68,7 @@ impl CoveragePoint {
         (Self::WriteModeChange, "periods in which small commits wrote their payloads first"),
         (Self::EarlyApply, "stalls in which a leader applied entries early"),
         (Self::LostEarlyState, "power losses of such a leader"),
+        (Self::PunchedHole, "runs with a hole in a segment"),
     ];
 }
 

@@ -134,6 +134,11 @@ impl DiskImage {
         *self.index.stall_end.lock() = Some(Instant::now() + duration);
     }
 
+    /// As [`Self::stall`], only for the log.
+    pub fn stall_log(&self, duration: Duration) {
+        self.log.get_disk().stall(duration);
+    }
+
     /// Sets the size of the segment disk, which determines its free space.
     pub fn set_disk_capacity_bytes(&self, capacity_bytes: u64) {
         self.disk.set_capacity_bytes(capacity_bytes);

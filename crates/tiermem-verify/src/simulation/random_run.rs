@@ -137,6 +137,9 @@ pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
     if shape.has_several_services {
         options.archive_service_count = 3;
     }
+    if shape.has_files {
+        options.config.nvme.capacity = ByteSize::mib(32);
+    }
     if shape.has_large_values {
         options.config.nvme.capacity = ByteSize::mib(64);
         options.config.dram.capacity *= 8_u64;
@@ -254,6 +257,9 @@ async fn run_workload(
     cluster.audit_permits().await?;
     cluster.audit_replicas()?;
     cluster.record_history_coverage(&events);
+    if cluster.auditor.lock().has_seen_hole {
+        cluster.record_coverage(CoveragePoint::PunchedHole);
+    }
     let coverage = cluster.coverage.lock().clone();
     let mut hasher = DefaultHasher::new();
     format!("{events:?}").hash(&mut hasher);

@@ -25,6 +25,8 @@ pub struct RunShape {
     pub burst_client_count: usize,
     /// Whether a client writes values of several payloads.
     pub has_large_values: bool,
+    /// Whether a client writes payloads that share segments, and are large enough for holes.
+    pub has_files: bool,
     /// Whether clients read byte ranges.
     pub has_range_reads: bool,
     /// Whether the cluster starts at an earlier cluster version, and is finalized during the faults.
@@ -65,6 +67,7 @@ impl RunShape {
             call_mix,
             burst_client_count: if seed % 11 == 1 { burst_client_count } else { 0 },
             has_large_values,
+            has_files: seed % 37 % 4 == 1,
             has_range_reads: has_large_values || random.random_bool(0.4),
             has_upgrade: random.random_bool(0.25),
             has_log_audit: seed.is_multiple_of(3),

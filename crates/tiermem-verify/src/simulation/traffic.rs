@@ -26,6 +26,10 @@ const MAX_LARGE_COMMIT_COUNT: usize = 6;
 /// A read is streamed above four payloads.
 const MAX_PAYLOAD_COUNT: usize = 5;
 
+/// The next name is that of a state.
+const BLOB_NAME: u8 = 2;
+const MAX_FILE_COMMIT_COUNT: usize = 30;
+
 /// One client task.
 struct Client {
     cluster: Arc<Cluster>,
@@ -54,6 +58,7 @@ pub(super) fn spawn_clients(
         }),
         ((shape.burst_client_count > 0).into(), |client, _| client.run_bursts().boxed()),
         (shape.has_large_values.into(), |client, _| client.transfer_large_values().boxed()),
+        (shape.has_files.into(), |client, _| client.write_files().boxed()),
         (shape.has_range_reads.into(), |client, _| client.read_ranges().boxed()),
         ((shape.call_mix.cancellation_rate > 0.0).into(), |c, _| c.abandon_commits().boxed()),
         (shape.has_follower.into(), |c, seed| {
@@ -144,6 +149,21 @@ impl Client {
             commit.records.insert(commit.records.len() / 2, workload.allocate_write(size));
         }
         commit
+    }
+
+    /// Writes blobs, which all clients overwrite, between large records, which stay. Its pauses grow, so
+    /// that segments close during the faults.
+    async fn write_files(mut self) {
+        let Self { workload, store, random, .. } = &mut self;
+        for commit_index in (0..MAX_FILE_COMMIT_COUNT).take_while(|_| !workload.is_stopped()) {
+            let mut allocate_file = || workload.allocate_write(random.random_range(30_000..90_000));
+            let puts = [(BLOB_NAME, allocate_file()), (BLOB_NAME + 1, allocate_file())].into();
+            let commit = Commit { puts, records: vec![allocate_file()], ..Commit::default() };
+            workload
+                .commit(store, random.random_range(0..workload.get_group_count()), commit)
+                .await;
+            sleep(Duration::from_millis(random.random_range(0..=60 * commit_index as u64))).await;
+        }
     }
 
     async fn read_ranges(mut self) {

@@ -27,6 +27,7 @@ mod erasure;
 mod exports;
 mod fixture;
 mod full_tiers;
+mod holes;
 mod inline_commits;
 mod known_faults;
 mod many_shards;

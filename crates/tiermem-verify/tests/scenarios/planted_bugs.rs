@@ -216,6 +216,12 @@ fn random_runs_catch_reordered_download() -> Result<()> {
 }
 
 #[test]
+fn random_runs_catch_hole_beyond_payload() -> Result<()> {
+    let seeds = (0..).filter(|seed| RunShape::from_seed(*seed).has_files);
+    find_failing_seed(Bug::HoleBeyondPayload, "is not durable", seeds).map(drop)
+}
+
+#[test]
 fn random_runs_catch_ignored_range_offset() -> Result<()> {
     check_shape(Bug::IgnoredRangeOffset, "P1 intact bytes", |shape| shape.has_range_reads)
 }

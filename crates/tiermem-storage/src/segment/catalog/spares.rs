@@ -5,7 +5,7 @@
 //! - *Retained*: it awaits reuse, and does not count as used space.
 //! - *Surplus*: it awaits its disposal, but can still be reused. It counts as used space.
 //! - *In disposal*: it cannot be reused, and its remaining bytes count as used space. These files are
-//!   freed in order.
+//!   freed in order. A file with holes starts in this state.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use tiermem_proto::SegmentId;
 use tokio::time::Instant;
 
-use super::Catalog;
+use super::{Catalog, SegmentState};
 use crate::scheduler::{DELETION_STEP_BYTES, Priority};
 
 const MAX_RETAINED_COUNT: usize = 8;
@@ -29,6 +29,8 @@ const MAX_DEFERRED_BYTES: u64 = 4 << 30;
 pub(in crate::segment) struct Spare {
     pub id: SegmentId,
     pub length: u64,
+    /// The part of `length` that counts as no used space.
+    pub hole_bytes: u64,
     deletion_time: Instant,
 }
 
@@ -52,11 +54,18 @@ pub(super) struct Spares {
     has_disposal_task: bool,
 }
 
+impl SegmentState {
+    fn can_be_reused(&self) -> bool {
+        !self.is_excluded_from_reuse && self.hole_bytes == 0
+    }
+}
+
 impl Catalog {
     /// Whether the file of a segment should become a spare when the segment is deleted.
     pub fn should_keep_file(&self, id: SegmentId) -> bool {
-        let length = self.segments.get(&id).map_or(0, |state| state.physical_bytes);
-        (self.should_retain(length) || length > DELETION_STEP_BYTES) && self.has_space_for_spares()
+        let Some(state) = self.segments.get(&id) else { return false };
+        let is_retained = state.can_be_reused() && self.should_retain(state.length);
+        (is_retained || state.length > DELETION_STEP_BYTES) && self.has_space_for_spares()
     }
 
     fn should_retain(&self, length: u64) -> bool {
@@ -66,10 +75,14 @@ impl Catalog {
 
     /// Replaces a segment by a spare.
     pub fn add_spare(&mut self, id: SegmentId) {
-        let length = self.segments.get(&id).map_or(0, |state| state.physical_bytes);
+        let state = self.segments.get(&id);
+        let (length, hole_bytes) = state.map_or((0, 0), |state| (state.length, state.hole_bytes));
+        let can_be_reused = state.is_some_and(SegmentState::can_be_reused);
         self.remove_segment(id);
-        let spare = Spare { id, length, deletion_time: Instant::now() };
-        if self.should_retain(length) {
+        let spare = Spare { id, length, hole_bytes, deletion_time: Instant::now() };
+        if !can_be_reused {
+            self.queue_disposal(spare);
+        } else if self.should_retain(length) {
             self.spares.retained.push_back(spare);
         } else {
             self.spares.surplus.push_back(spare);
@@ -111,8 +124,8 @@ impl Catalog {
 
     fn queue_disposal(&mut self, spare: Spare) {
         self.spares.disposals.push_back(spare);
-        self.spares.disposal_range.end += spare.length;
-        self.used_bytes += spare.length;
+        self.spares.disposal_range.end += spare.length - spare.hole_bytes;
+        self.used_bytes += spare.length - spare.hole_bytes;
     }
 
     pub fn dispose_expired_spares(&mut self) {

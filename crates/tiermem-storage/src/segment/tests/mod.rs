@@ -2,6 +2,7 @@
 
 mod compactions;
 mod faults;
+mod holes;
 mod operations;
 mod padding;
 mod pins;
