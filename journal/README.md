@@ -66,6 +66,7 @@ requirements, and a *model tester* is a language model that tested code which it
 
 ## Storage
 
+- [Holes in segments](design/segment-holes.md)
 - [Segment store](design/segment-store.md)
 - [The disk path: batching, padding and asynchronous I/O](design/disk-path.md)
 - [Files that a power loss could undo](design/file-durability.md)

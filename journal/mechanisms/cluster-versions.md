@@ -6,6 +6,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 |---|---|
 | Archive services | The [service ID in the name of a pack](../../docs/internals/formats.md#packs), and the objects `service-ids/ID` |
 | Reply paths | Messages from the end that has accepted a peer connection. The handshake selects them, so they need no `finalize`. |
+| Holes in segments | The hole record after the directory of a segment; empty payloads in the reply to `ReadPayloads`; the peer call `ReportFreedCopy` |
 | Search pages | Index pages of format 5, which have all digits of an integer beyond 64 bits. At version 7, this build stores format 4. |
 | Removed rows of pages | `removals` of a row of `SearchPages`; `removed_row_count` and `erasable_removal_count` of a group; the shard command `ReplaceSearchPages`; the peer call `EraseRemovedRows`. At version 7, a removal drops its page. |
 | TTLs of objects | The field 9 of a tagged commit, the field 4 of a put, the operation `SetTtl` and the shard command `ExpireObjects`; the TTL in an object row, `has_deferred_ttls` and `commit_version` of a group, and `object_expiry_cursor` of the shard row; the entries of objects in the table 16, and the table `ObjectExpiryTimes`; the garbage kinds `DeferredTtls` and `FutureObjectTtls` |

@@ -40,3 +40,16 @@ a compaction may use the headroom down to 16 MiB plus 2 KiB for each payload tha
 A compaction of small payloads also waits while the device of another member is inside its headroom, and has less free space than its own.
 A holder with at most 5% left for commits does not wait if its own device has its headroom, or the other has under 16 MiB ([SPACE-18](../bugs/space-18-compaction-beside-full-disk.md)).
 [Placement](../../docs/reference/placement.md) describes migrations and the life of packs.
+
+## Holes
+
+[The design](../design/segment-holes.md) has the rule and its reasons. These thresholds only decide when a holder looks for holes:
+
+- Each applied entry reports the local copies of at least 32 KiB that it has dropped. A deleted payload waits 4 s, so that a read that has just begun can hold its segment.
+- The holder ignores those reports for a segment of short-lived payloads or of surplus copies without a hole, because it is usually deleted whole, and its file reused.
+- Every 250 ms, the 16 segments with the most dropped bytes get a *pass*, if those are 1/256 of the segment. Holes take from the budget of deletions.
+- Before it compacts a segment that is at most 75% garbage and has large payloads, the holder checks all of those once. That *search* finds what a restart or a snapshot has not reported.
+  For a segment of surplus copies, it first waits until no upload has changed it for 10 s.
+- Compaction counts pending holes as freed for up to 30 s. While space is short, it does not wait for the holes of a held segment.
+- An incomplete pass is repeated nine times, after 0.1 s and then with doubling delays.
+- A segment without a directory, which a crash leaves, gets no holes. The file of a segment with holes is never reused.

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::pins::HOLD_PERIOD;
 
-const MAX_PASS_COUNT: usize = 32;
+const MAX_PASS_COUNT: usize = 16;
 /// A pass needs dropped copies of the size of the segment divided by this.
 const MIN_GAIN_DIVISOR: u64 = 256;
 /// It doubles with each incomplete pass. The first retry usually follows the commit of a fence.
@@ -204,7 +204,7 @@ mod tests {
         queue.request_search(create_id(0));
         let sequences =
             Vec::from_iter(plan_passes(&queue).iter().map(|pass| pass.segment.sequence));
-        assert_eq!(sequences, Vec::from_iter([0].into_iter().chain((69..100).rev())));
+        assert_eq!(sequences, Vec::from_iter([0].into_iter().chain((85..100).rev())));
         assert_eq!(queue.get_pending_bytes(create_id(100)), 0, "the segment has been deleted");
     }
 

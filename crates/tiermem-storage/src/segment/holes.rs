@@ -115,10 +115,9 @@ impl SegmentFiles {
             false => Durability::Synced,
         };
         let name = FileName::Segment(segment);
-        let write = self.disk.write(name, offsets[0], frames, durability);
-        if let Err(error) =
-            self.scheduler.run_chunk(Priority::Repair, HOLE_RECORD_BYTES, write).await
-        {
+        // As a chunk, the sync would keep all other background requests waiting.
+        self.scheduler.acquire_step(HOLE_RECORD_BYTES).await;
+        if let Err(error) = self.disk.write(name, offsets[0], frames, durability).await {
             // A partial append would hide the directory, and its segment has no hole yet.
             if record.latest_offset.is_none() && self.get_length(segment) == frame_range.end {
                 let _ = self.stop_if_fatal(self.disk.truncate(name, frame_range.end).await);
