@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::disk::BLOCK_BYTES;
 
-const MAX_PADDED_BATCH_BYTES: u64 = 64 << 10;
+pub(super) const MAX_PADDED_BATCH_BYTES: u64 = 64 << 10;
 const MAX_PADDING_BYTES: u64 = 512 << 10;
 /// Padding takes at most this fraction of the available space.
 const AVAILABLE_SPACE_DIVISOR: u64 = 64;

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use super::Lifetime;
 use super::files::{Reservation, SegmentFiles};
 use super::format::{self, FrameKind, Header};
-use super::padding::create_padding;
+use super::padding::{MAX_PADDED_BATCH_BYTES, create_padding};
 use super::part::Part;
 use super::pins::SegmentPin;
 use crate::disk::{Durability, FileName};
@@ -218,8 +218,12 @@ impl Writer {
         let mut padding = Bytes::new();
         {
             let mut catalog = self.files.catalog.lock();
+            let allows_padding = is_foreground && requests.iter().any(|r| r.allows_padding);
+            if allows_padding && batch_bytes <= MAX_PADDED_BATCH_BYTES {
+                catalog.record_small_batch();
+            }
             // The batch is still reserved, so the padding takes only unreserved space.
-            if is_foreground && !is_overwrite && requests.iter().any(|r| r.allows_padding) {
+            if allows_padding && !is_overwrite {
                 let available_bytes = catalog.get_available_bytes(priority);
                 let batch_range = header.offset..segment.end_offset;
                 padding = create_padding(batch_range, self.segment_bytes, available_bytes);

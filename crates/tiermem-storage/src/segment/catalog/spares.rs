@@ -52,6 +52,7 @@ pub(super) struct Spares {
     /// The remaining bytes of the files in disposal, as a range of all such bytes since the start.
     disposal_range: Range<u64>,
     has_disposal_task: bool,
+    small_batch_time: Option<Instant>,
 }
 
 impl SegmentState {
@@ -69,8 +70,16 @@ impl Catalog {
     }
 
     fn should_retain(&self, length: u64) -> bool {
+        // A segment that was closed early still saves its length in zeros.
+        let saves_padding = length > DELETION_STEP_BYTES
+            && self.spares.small_batch_time.is_some_and(|time| time.elapsed() < RETENTION_TIMEOUT);
         self.spares.retained.len() < MAX_RETAINED_COUNT
-            && length >= self.options.compute_segment_bytes() / 2
+            && (saves_padding || length >= self.options.compute_segment_bytes() / 2)
+    }
+
+    /// Records the write of a batch that gets padding unless it overwrites a reused file.
+    pub fn record_small_batch(&mut self) {
+        self.spares.small_batch_time = Some(Instant::now());
     }
 
     /// Replaces a segment by a spare.

@@ -58,6 +58,17 @@ async fn background_writes_leave_half_of_the_spare_files() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn file_of_a_short_segment_is_retained_only_while_small_batches_need_it() {
+    for (pause_s, is_retained) in [(0, true), (31, false)] {
+        let (_, node) = start_memory_node(4096 * MIB).await;
+        node.write_one(0, 1000).await.unwrap();
+        sleep(Duration::from_secs(pause_s)).await;
+        create_spare(&node, 4).await;
+        assert_eq!(node.store.spare_bytes() > 4 * MIB, is_retained, "pause_s={pause_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn spare_files_are_bounded_and_expire() {
     let (disk, node) = start_memory_node(16 * MIB).await;
     for sequence in 0..20 {
