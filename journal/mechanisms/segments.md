@@ -48,8 +48,9 @@ A holder with at most 5% left for commits does not wait if its own device has it
 - Each applied entry reports the local copies of at least 32 KiB that it has dropped. A deleted payload waits 4 s, so that a read that has just begun can hold its segment.
 - The holder ignores those reports for a segment of short-lived payloads or of surplus copies without a hole, because it is usually deleted whole, and its file reused.
 - Every 250 ms, the 16 segments with the most dropped bytes get a *pass*, if those are 1/256 of the segment. Holes take from the budget of deletions.
-- Before it compacts a segment that is at most 75% garbage and has large payloads, the holder checks all of those once. That *search* finds what a restart or a snapshot has not reported.
+- Before it compacts a segment that is at most 75% garbage and has large payloads, the holder checks all its payloads of at least 12 KiB once. That *search* also finds what a restart or a snapshot has not reported.
   For a segment of surplus copies, it first waits until no upload has changed it for 10 s.
 - Compaction counts pending holes as freed for up to 30 s. While space is short, it does not wait for the holes of a held segment.
+- With ample space, the 8% of tolerated garbage refer to the size of a segment with its holes, but at most to twice its size without them.
 - An incomplete pass is repeated nine times, after 0.1 s and then with doubling delays.
 - A segment without a directory, which a crash leaves, gets no holes. The file of a segment with holes is never reused.

@@ -11,7 +11,7 @@ use tiermem_placement::compaction::{Candidate, HolderSpace, select_segments};
 use tiermem_proto::{FileId, GroupKey, NodeId, SegmentId, ShardId};
 use tiermem_storage::DirectoryEntry;
 use tiermem_storage::scheduler::Priority;
-use tiermem_storage::segment::{CompactionSize, Lifetime, MIN_PUNCHED_BYTES, SegmentSummary};
+use tiermem_storage::segment::{CompactionSize, LARGE_PAYLOAD_BYTES, Lifetime, SegmentSummary};
 use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
 
@@ -90,7 +90,7 @@ struct Layout {
     payloads_per_byte: f64,
     /// The share of the payload bytes that were not known to be dropped when the directory was read.
     undropped_ratio: f64,
-    /// The size of the payloads that are large enough for a hole, also of the freed ones.
+    /// The size of the large payloads, also of the freed ones.
     large_bytes: u64,
 }
 
@@ -108,7 +108,7 @@ impl Layout {
             large_bytes: (entries
                 .iter()
                 .map(|entry| entry.extent.size)
-                .filter(|size| *size >= MIN_PUNCHED_BYTES))
+                .filter(|size| *size >= LARGE_PAYLOAD_BYTES))
             .map(u64::from)
             .sum(),
             payloads_per_byte: entries.len() as f64 / payload_bytes.max(1) as f64,
@@ -401,6 +401,7 @@ impl Compactor {
         let candidate = Candidate {
             id,
             physical_bytes: physical_bytes - hole_bytes,
+            hole_bytes: segment.hole_bytes + hole_bytes,
             garbage_bytes: garbage_bytes - hole_bytes,
             live_payload_count: layout
                 .map_or(0, |layout| (live_bytes as f64 * layout.payloads_per_byte) as u64),

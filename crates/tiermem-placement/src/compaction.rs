@@ -66,6 +66,8 @@ pub struct Candidate {
     pub id: SegmentId,
     /// The bytes that it takes from the capacity.
     pub physical_bytes: u64,
+    /// The bytes that holes have freed.
+    pub hole_bytes: u64,
     /// The bytes that a rewrite frees.
     pub garbage_bytes: u64,
     /// An estimate; 0 until the directory has been read.
@@ -79,6 +81,14 @@ pub struct Candidate {
 impl Candidate {
     fn compute_garbage_ratio(&self) -> f64 {
         self.garbage_bytes as f64 / self.physical_bytes as f64
+    }
+
+    /// Holes do not lower the garbage that is tolerated, so that they cause no compaction, until they have
+    /// freed half of the segment. That bounds its share at twice `TOLERATED_GARBAGE_RATIO`.
+    fn compute_tolerated_bytes(&self, space: HolderSpace) -> u64 {
+        let hole_bytes =
+            if space.is_short() { 0 } else { self.hole_bytes.min(self.physical_bytes) };
+        ((self.physical_bytes + hole_bytes) as f64 * TOLERATED_GARBAGE_RATIO) as u64
     }
 
     /// Whether the index and log writes of a compaction are small compared with the space that it frees.
@@ -109,7 +119,9 @@ impl Candidate {
             self.idle_time >= MIN_IDLE_TIME
                 && (self.has_low_metadata_cost() || garbage_ratio >= SPARSE_GARBAGE_RATIO)
         };
-        is_cheap && self.garbage_bytes >= MIN_GAIN_BYTES && garbage_ratio > TOLERATED_GARBAGE_RATIO
+        is_cheap
+            && self.garbage_bytes >= MIN_GAIN_BYTES
+            && self.garbage_bytes > self.compute_tolerated_bytes(space)
     }
 }
 
@@ -119,9 +131,8 @@ pub fn select_segments(mut candidates: Vec<Candidate>, space: HolderSpace) -> Ve
     let mut excess_bytes = space.count_missing_bytes().saturating_sub(space.pending_bytes);
     if !space.is_short() {
         candidates.retain(|candidate| candidate.idle_time >= MIN_IDLE_TIME);
-        let physical_bytes: u64 = candidates.iter().map(|candidate| candidate.physical_bytes).sum();
         let garbage_bytes: u64 = candidates.iter().map(|candidate| candidate.garbage_bytes).sum();
-        let tolerated_bytes = (physical_bytes as f64 * TOLERATED_GARBAGE_RATIO) as u64;
+        let tolerated_bytes = candidates.iter().map(|c| c.compute_tolerated_bytes(space)).sum();
         excess_bytes = garbage_bytes.saturating_sub(tolerated_bytes);
     }
     candidates.retain(|candidate| candidate.is_worth_compacting(space));
@@ -141,11 +152,12 @@ mod tests {
     use super::*;
 
     /// Selects among segments of 100 MiB on a holder of 1,000 MiB. The name of the case says if their
-    /// payloads are small, or are being dropped.
+    /// payloads are small or are being dropped, or if they have holes.
     fn select_sequences(case_name: &str, garbage_mib: &[u64], free_mib: [u64; 2]) -> Vec<u64> {
         let candidates = (0..).zip(garbage_mib).map(|(sequence, garbage_mib)| Candidate {
             id: SegmentId { node: NodeId(1), boot: BootId::default(), sequence },
             physical_bytes: 100 << 20,
+            hole_bytes: if case_name.contains("holes") { 300 << 20 } else { 0 },
             garbage_bytes: garbage_mib << 20,
             live_payload_count: if case_name.contains("small") { 20_000 } else { 100 },
             idle_time: MIN_IDLE_TIME,
@@ -159,8 +171,10 @@ mod tests {
 
     #[test]
     fn selects_the_sparsest_segments_until_garbage_is_tolerable() {
-        let cases: [(&str, [u64; 4], &[u64]); 4] = [
+        let cases: [(&str, [u64; 4], &[u64]); 6] = [
             ("dense", [5, 5, 5, 5], &[]),
+            ("holes raise the tolerance", [15, 15, 15, 15], &[]),
+            ("holes at most double it", [17, 20, 17, 17], &[1]),
             ("one sparse segment suffices", [15, 90, 0, 10], &[1]),
             ("sparsest first", [50, 90, 70, 0], &[1, 2, 0]),
             ("small payloads", [30, 90, 55, 45], &[1, 2]),

@@ -6,7 +6,7 @@
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, FileId, GroupKey, Location, NodeId, PackId, SegmentId};
-use tiermem_storage::segment::MIN_PUNCHED_BYTES;
+use tiermem_storage::segment::LARGE_PAYLOAD_BYTES;
 use tiermem_storage::{Result, StorageError};
 
 use crate::file_cache::CachedFile;
@@ -16,7 +16,7 @@ use crate::{
     FileRecord, GroupRecord, Outcome, PayloadRecord, SegmentFence, ShardRecord, Slot, keys,
 };
 
-/// A copy of at least `MIN_PUNCHED_BYTES` whose reference a command has removed. It only tells the holder
+/// A copy of at least `LARGE_PAYLOAD_BYTES` whose reference a command has removed. It only tells the holder
 /// where to look: the command may have been rolled back, and a later one may restore the reference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -92,7 +92,7 @@ impl Writer<'_> {
             return Err(StorageError::Invariant(message));
         };
         record.live_bytes -= u64::from(size);
-        if let Some(segment) = location.segment().filter(|_| size >= MIN_PUNCHED_BYTES) {
+        if let Some(segment) = location.segment().filter(|_| size >= LARGE_PAYLOAD_BYTES) {
             self.dropped_copies.push(DroppedCopy {
                 segment,
                 offset: location.offset,

@@ -33,7 +33,7 @@ use tiermem_proto::{Result, SegmentId, ShardId};
 use tiermem_shard::{Command, DroppedCopy, SegmentFence};
 use tiermem_storage::DirectoryEntry;
 use tiermem_storage::scheduler::Priority;
-use tiermem_storage::segment::{HoleDirectory, Lifetime, MIN_PUNCHED_BYTES, SegmentSummary};
+use tiermem_storage::segment::{HoleDirectory, Lifetime, SegmentSummary};
 
 pub(crate) use self::audit::{has_referenced_hole, register_calls, report_freed_copy};
 pub(crate) use self::queue::HoleQueue;
@@ -44,6 +44,8 @@ use crate::store::PayloadStore;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const PASS_CONCURRENCY: usize = 8;
+/// Such a payload has at least two whole blocks. Only a search finds those below `LARGE_PAYLOAD_BYTES`.
+const MIN_PUNCHED_BYTES: u32 = 12 << 10;
 
 impl PayloadStore {
     /// Queues the `copies` on this node. A segment whose payloads are expected to be dropped together is

@@ -32,7 +32,7 @@ pub(super) struct Pass {
     pub segment: SegmentId,
     /// Those of the dropped copies.
     pub offsets: BTreeSet<u64>,
-    /// All large payloads are checked.
+    /// All payloads are checked.
     pub is_search: bool,
 }
 
@@ -83,7 +83,7 @@ impl HoleQueue {
         self.request_signal.notify_one();
     }
 
-    /// Has the next pass of `segment` check all its large payloads.
+    /// Has the next pass of `segment` check all its payloads.
     pub fn request_search(&self, segment: SegmentId) {
         self.requests.lock().entry(segment).or_default().is_search = true;
         self.request_signal.notify_one();

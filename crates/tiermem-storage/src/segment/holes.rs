@@ -23,8 +23,8 @@ use crate::disk::{BLOCK_BYTES, Durability, FileName};
 use crate::scheduler::{DELETION_STEP_BYTES, Priority};
 use crate::{DirectoryEntry, Extent, Result};
 
-/// A hole frees at least 7/8 of a payload of this size, on average. Compaction frees smaller ones.
-pub const MIN_PUNCHED_BYTES: u32 = 32 << 10;
+/// A hole frees at least 7/8 of a payload of this size, on average, so such payloads justify a pass.
+pub const LARGE_PAYLOAD_BYTES: u32 = 32 << 10;
 /// The file system counts its own metadata as allocated, up to the length of the file divided by this.
 const METADATA_DIVISOR: u64 = 64;
 

@@ -45,7 +45,7 @@ use crate::{DirectoryEntry, Extent, Payload, Result, StorageError, Tasks};
 use catalog::Catalog;
 pub use catalog::compactions::{CompactionSize, DeviceSpace};
 use files::{Reservation, SegmentFiles};
-pub use holes::{HoleDirectory, MIN_PUNCHED_BYTES};
+pub use holes::{HoleDirectory, LARGE_PAYLOAD_BYTES};
 use part::{Part, WRITER_COUNT};
 pub use pins::{PinCheckpoint, SegmentPin};
 pub use scan::ReadErrorPolicy;
