@@ -177,7 +177,7 @@ impl Run {
         let after = self.store.get_statistics();
         let move_count = after.moves.success_count - before.moves.success_count;
         ensure!(move_count > 0, "no move completed in the round");
-        let nodes = self.nemesis.testbed.cluster.get_status().await?.nodes;
+        let nodes = self.nemesis.testbed.cluster.get_status().await.unwrap_or_default().nodes;
         let punched_bytes = ByteSize(nodes.iter().map(|node| node.nvme_punched_bytes).sum());
         println!(
             "round {round} passed in {:.0?}: {} commits, {} reads, {move_count} moves, \

@@ -47,7 +47,7 @@ pub(super) fn spawn_clients(
     sets_overrides: bool,
 ) -> Vec<JoinHandle<()>> {
     type Role = fn(Client, u64) -> BoxFuture<'static, ()>;
-    let roles: [(usize, Role); 9] = [
+    let roles: [(usize, Role); 10] = [
         (1, |c, seed| async move { c.workload.run_mover(&c.store, seed).await }.boxed()),
         (1, |c, seed| async move { c.workload.run_reader(&c.store, seed).await }.boxed()),
         (WRITER_COUNT, |c, seed| {
