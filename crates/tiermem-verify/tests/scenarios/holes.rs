@@ -315,6 +315,15 @@ fn running_stream_keeps_an_overwritten_file() -> Result<()> {
             for index in 0..FILE_COUNT {
                 scenario.put_object(&format!("file-{index}"), vec![2; FILE_BYTES]).await?;
             }
+            // The first holes fence the segments, which a hold would prevent.
+            for name in ["file-2", "file-4"] {
+                scenario.put_object(name, "new").await?;
+            }
+            let punch_count = 2 * 3;
+            wait_until("all holders have both holes", 60, async || {
+                scenario.count_punches() == punch_count
+            })
+            .await?;
             // The repetitions exceed what a stream fetches ahead of its client.
             let names = std::iter::repeat_n("large", 96).chain(["file-0"]);
             let objects =
@@ -323,14 +332,14 @@ fn running_stream_keeps_an_overwritten_file() -> Result<()> {
             let request = api::ReadRequest { namespace, group, objects, ..Default::default() };
             let service = scenario.get_service(scenario.find_leader()?)?;
             let stream = service.read_stream(DEFAULT_TENANT, &request).await?.1;
-            for name in ["file-0", "file-2", "file-4"] {
-                scenario.put_object(name, "new").await?;
-            }
+            scenario.put_object("file-0", "new").await?;
             sleep_seconds(20).await;
             let parts: Vec<_> = stream.context("the read is not streamed")?.try_collect().await?;
             ensure!(parts.concat().ends_with(&[2; FILE_BYTES]), "the stream has another value");
-            wait_until("the holes follow the stream", 10, async || scenario.count_punches() > 0)
-                .await
+            wait_until("the holes follow the stream", 10, async || {
+                scenario.count_punches() > punch_count
+            })
+            .await
         })
     })
 }
