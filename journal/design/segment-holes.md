@@ -69,4 +69,35 @@ a restart applies the log again, and an accepted loss keeps the log of each surv
 No bitmap stays in memory: a reader loads the record only after a failed checksum. A start reads the records of the files that are sparse, and counts a hole as free only if the file system agrees.
 Holes are not synced. If a power loss or a copy of the file has undone them, the next pass proves them again.
 
-RESULTS
+## Results
+
+Five nodes on one machine, development builds, and one run for each figure. Other work used the machine, so the counts are reliable and the times are not.
+
+| Wave | Freed 75% after | Written for each freed byte | Compacted for each freed byte |
+|---|---|---|---|
+| 1.8 GB of files of about 167 kB on the disk model, with acfe92bb (an earlier measurement) | 51 to 53 s | 2.2 | |
+| The same with holes, at 400 turns/s | 9 s, when the migration ends: 201 MB/s | 0.25 | 0.07 |
+| `tiermem-bench wave --wave-size 2GB --rate 800`, with holes from 32 KiB | 35 s on the last node, 23 s after its migration | | 1.43 |
+
+**The last row was a wrong guess: that holes for large payloads suffice.** Its sizes are log-normal, and 3% of the bytes are in files below 32 KiB. Their two surplus copies share the segments of the
+warm ones, so with the padding of batches a segment starts with 9% of garbage. Holes shrank the segments, which raised that share to 13%, and compaction then wrote 45 MB to free 6.
+Now a search frees payloads from 12 KiB, and the tolerated garbage refers to the size with the holes, up to twice the size without them.
+
+The model has 1.6 million states with six entries, and no counterexample. Without any one of its eleven rules, it finds one. Each planted bug fails a scenario or a test of the segment store.
+A quarter of the seeds write files between large records. Two rounds of the chaos run punched over 50 MiB each, with all kinds of fault.
+
+## The cost on 300 nodes
+
+| Recipient | Requests |
+|---|---|
+| The control group, the archive | None |
+| A shard leader | One `ReleaseSegments` from a holder, if its fence lacks a segment with dropped copies; none for old segments. At most one is in flight for each shard and holder. One `ReportFreedCopy` for each group of a read that meets a hole. |
+| The local disk | At most 64 passes a second, each with the read of a directory and one synced block; one `fallocate` for each hole |
+
+While a shard has no leader, its unfenced segments get ten passes in about 50 s, and are then left to the compactor. A failure on one shard delays no other.
+
+## Zero fill
+
+A small batch that extends its file is preceded by as many zeros, unless the file is reused. Only files of half the full segment size were retained, but a node with under 2 GB closes its segments
+earlier than that. In the run on the disk model, the writes thus rose from 43 to 70 MB/s once the files of the import had been used up, for 26 MB/s of copies. Now a file above 1 MiB is retained too,
+while the node writes small batches. The gain of that change has not been measured. The framing and the alignment of batches are unchanged.
