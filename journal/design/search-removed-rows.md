@@ -20,7 +20,7 @@ A page in DRAM for the newest documents keeps the list of its slots. After more 
 ## Pages beside writers
 
 A page write was refused after any removal in its group since the pages were built. That never ends under steady overwrites. `ReplaceSearchPages` carries the slots of all rows, and the replicas look them up
-if the group has had a removal. An entry ends with the page that reaches 4,096 rows, which bounds that work.
+if the group has had a removal. In a group with removals, an entry ends with the page that reaches 4,096 rows, which bounds that work.
 
 ## Erasure
 
@@ -40,6 +40,24 @@ A deletion stores the removal count of its group. A page with an earlier removal
 - The collection of a hidden range drops pages as before. A pass waits for that collection only after its rewrites, so a page with such a row would have outlived `erase`.
 
 The leader tries to replace the pages of one entry in each call, and drops those that remain. A failure, a full quota or archived documents therefore slow searches down, but delay no erasure.
+
+## Measurements
+
+Exact searches of vectors with 768 dimensions and 4 GiB of DRAM, on five nodes that share 4 vCPUs of a busy machine, built without LTO. All hits equaled a brute-force ranking. The target is 1.5 times an unchanged group.
+"Before" is acfe92bb, from an earlier run of the same script. The searches after 16 and 17 overwrites are the median of three.
+
+| ms | Unchanged | After 16 overwrites | After 17 | First search after 0.5% | Later ones |
+|---|---|---|---|---|---|
+| 50,000, before | 6 | 13 | 228 | | |
+| 50,000, one run | 6.6 | 9.4 | 8.6 | 7.8 | 6.2 |
+| A million, before | 147 | 179 | 1,900 | A timeout | |
+| A million, two runs | 67, 73 | 80, 89 | **783, 757** | **789, 807** | 77, 67 |
+
+**The target is missed at a million.** In both runs the writer had not stored the whole index when the searches began, and in the second about half. After more than 16 removals, a search scans the payload rows of all
+documents without a stored page, which by the code is that time. A million vectors with a complete stored index have not been measured.
+
+The writer stored only 2 MB/s, one entry in two seconds, beside a busy core. By the code, each entry makes the group due, and the writer then waits for a migration that scans a million rows. Those runs limited every entry to 4,096 rows,
+a quarter of its earlier size. The limit now applies only to groups with removals; that change has not been timed. To try: let the writer finish before its group becomes due, and pass the removed slots from apply to the layout.
 
 ## Cost on 300 nodes
 

@@ -279,8 +279,12 @@ impl Reader {
             return Ok(());
         };
         let (initial_cursor, mut pages) = (*cursor, Vec::new());
+        // A migration may run between two entries, so a group without removals gets few and large ones.
+        let has_removals = source.record.get_search_state().removal_count > 0;
         for _ in 0..ENTRY_PAGE_COUNT {
-            let Some(start) = cursor.filter(|_| !is_entry_full(&pages)) else { break };
+            let Some(start) = cursor.filter(|_| !has_removals || !is_entry_full(&pages)) else {
+                break;
+            };
             let (data, slots);
             (data, slots, *cursor) = self.build_page(&rows, &source.record, start).await?;
             pages.extend((!slots.is_empty()).then_some((data, slots)));
