@@ -20,6 +20,9 @@ use crate::promotion::Promoter;
 use crate::touches::BATCH_DELAY;
 
 const LOAD_CONCURRENCY: usize = 8;
+/// The next rank below a promotion to NVMe. That saves each read a GET, and a load only saves it a disk read. At the
+/// same rank, the many small reads of loads would take the more of the scheduler, the more groups are touched.
+const TOUCHED_LOAD_PRIORITY: Priority = Priority::Eviction;
 
 impl Promoter {
     pub(crate) async fn load_touched_groups(&self) -> Result<TaskReport> {
@@ -58,7 +61,7 @@ impl Promoter {
         // The group is served from the archive until its promotion to NVMe has found space.
         let missing = self.list_missing_payloads(group, selected);
         if !missing.iter().any(|(_, payload)| is_only_in_archive(payload)) {
-            self.load_into_dram(group, missing, touch_time).await?;
+            self.load_rows(group, missing, touch_time, TOUCHED_LOAD_PRIORITY).await?;
             self.engine.touches.dram_entries.record_time(group.clone(), touch_time);
         }
         Ok(())
@@ -145,6 +148,16 @@ impl Promoter {
         rows: Vec<(Slot, PayloadRecord)>,
         time: AgingTime,
     ) -> Result<()> {
+        self.load_rows(group, rows, time, Priority::Promotion).await
+    }
+
+    async fn load_rows(
+        &self,
+        group: &GroupKey,
+        rows: Vec<(Slot, PayloadRecord)>,
+        time: AgingTime,
+        priority: Priority,
+    ) -> Result<()> {
         let mut payloads = Vec::with_capacity(rows.len());
         for (slot, payload) in rows {
             payloads.extend(self.attempt_runner.locate_payload(group, slot, payload).await?);
@@ -152,7 +165,7 @@ impl Promoter {
         for run in split_by_size(payloads, PACK_BYTES / 4, |payload| payload.size) {
             let references: Vec<_> = run.iter().map(|payload| (group, payload)).collect();
             reach_failpoint(self.engine.member.id, "Dram.before_load").await;
-            let values = self.attempt_runner.load_payloads(&references, Priority::Promotion).await;
+            let values = self.attempt_runner.load_payloads(&references, priority).await;
             reach_failpoint(self.engine.member.id, "Dram.after_load").await;
             let mut copies = Vec::with_capacity(run.len());
             for (payload, value) in run.iter().zip(values) {
