@@ -33,14 +33,15 @@ with 172,000 GETs of 0.41 MB and 110,000 identity checks. A group of 1 GB moved 
 
 **Each figure is one run,** on a machine whose other cores were saturated, with builds without LTO and without hole punching. No answer was wrong.
 
-**Waves.** Five nodes had two cores and the whole `scheduler.rate` each, on a tmpfs, without TLS. Four services answered in 100 ms. The rate is that of a node in the middle seconds of a wave of 0.8 to 1 GB a node.
-The first 1.5 s and the last second are slower, so the mean of so short a wave is 90 to 130 MB/s.
+**Waves.** Five nodes had two cores and the whole `scheduler.rate` each, on a tmpfs, without TLS. Four services answered in 100 ms. The rate is that of a node in the middle seconds of a wave of 0.7 to 1 GB a node.
+The first 1.5 s and the last second are slower, so the mean of so short a wave is 90 to 130 MB/s. At 30%, compaction freed only 34 to 39 MB/s of the slowest node.
 
 | Build | Share that cools; turns/s | MB/s | Downloaded for each freed byte | GETs/s | Recall p99 over the quiet one | Commit p99 |
 |---|---|---|---|---|---|---|
 | Before | 30%; 1,000 | 124 to 170 | 1.26 | 500 to 610 | 3.5 | 3.8 |
 | Read-backs by pack | 30%; 1,000 | 150 to 179 | 1.15 | 410 to 500 | 2.6 | 2.0 |
 | With larger entries, smaller batches of followers and the cached backlog | 90%; 500 | 204 to 211 | 1.05 | 140 | 3.0 | 2.6 |
+| The same, with one service | 30%; 500 | 176 to 180 | 1.49; 1.15 for each demoted byte, because compaction had freed only 77% | 385 to 436 | 2.3 | 2.3 |
 
 With four services and idle cores, the old code already reached the rate, and its checks were as few, because a service gets one at a time. The checks of many services are covered only by
 `scattered_files_share_their_gets_and_checks`: 61 GETs and 13 checks for 128 of 400 files in 6 packs.
@@ -58,6 +59,9 @@ The download takes about 5% of the background thread. Over half of it scans the 
 
 **That misses 139 MB/s.** I had taken the request thread for the whole cause. But some task still waited for the scheduler 91% of the time, and some read of NVMe was running 89% of the time: the loads of touched groups into DRAM.
 They had the rank of promotions, and up to eight of each shard shared the queue with the one background writer. A promotion that is late is downloaded twice, because the next read has fetched its file.
+
+With 1 GB of DRAM, where few groups need a load, the same build promoted 130 and 87 MB/s, and downloaded 1.03 and 1.13 bytes for each. So those loads now rank below promotions. **That change itself was not timed.**
+At 1,666 groups/s the cores are 90% busy, mostly with the requests of the users, and the rate still falls.
 
 ## What the slowest recalls wait for
 
