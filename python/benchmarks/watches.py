@@ -17,6 +17,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -153,12 +154,12 @@ async def run_idle(cluster: Cluster) -> None:
     )
 
 
-async def run_streams(cluster: Cluster) -> None:
-    """Each stream appends 6 bytes every 20 ms: by commits, by an appender, and with a follower."""
+async def run_streams(mode: str, cluster: Cluster) -> None:
+    """Each stream appends 6 bytes every 20 ms, by commits or by an appender."""
     client = tiermem.AsyncClient(cluster.endpoints, timeout=60)
     tokens = [b"%06d" % index for index in range(int(STREAM_SECONDS / TOKEN_INTERVAL))]
 
-    async def run_stream(group: tiermem.AsyncGroup, mode: str, delays: list[float]) -> None:
+    async def run_stream(group: tiermem.AsyncGroup, delays: list[float]) -> None:
         start_time = time.monotonic() + random.random() * 3 * TOKEN_INTERVAL
 
         async def write_tokens() -> None:
@@ -178,26 +179,25 @@ async def run_streams(cluster: Cluster) -> None:
 
         await asyncio.gather(write_tokens(), follow_tokens())
 
-    for mode in ("commits", "appender", "followed"):
-        groups = [client.group(f"{mode}-{index}", "chat") for index in range(STREAM_COUNT)]
-        delays: list[float] = []
-        with measure_usage(cluster) as usage:
-            await asyncio.gather(*(run_stream(group, mode, delays) for group in groups))
-        for group in groups:
-            assert (await group.read(traces={"output": None})).traces["output"].records == tokens
-        count, percentiles = (
-            len(groups) * len(tokens),
-            statistics.quantiles(delays or [0, 0], n=100),
-        )
-        print_row(
-            f"streams-{mode}",
-            tokens_per_second=count / usage[0],
-            node_cpu_us_per_token=usage[1] * 1e6 / count,
-            file_bytes_per_token=max(0, usage[3] - usage[4]) / count,
-            network_bytes_per_token=usage[4] / count,
-            delay_p50_ms=percentiles[49],
-            delay_p99_ms=percentiles[98],
-        )
+    groups = [client.group(f"{mode}-{index}", "chat") for index in range(STREAM_COUNT)]
+    delays: list[float] = []
+    with measure_usage(cluster) as usage:
+        await asyncio.gather(*(run_stream(group, delays) for group in groups))
+    for group in groups:
+        assert (await group.read(traces={"output": None})).traces["output"].records == tokens
+    count, percentiles = (
+        len(groups) * len(tokens),
+        statistics.quantiles(delays or [0, 0], n=100),
+    )
+    print_row(
+        mode,
+        tokens_per_second=count / usage[0],
+        node_cpu_us_per_token=usage[1] * 1e6 / count,
+        file_bytes_per_token=max(0, usage[3] - usage[4]) / count,
+        network_bytes_per_token=usage[4] / count,
+        delay_p50_ms=percentiles[49],
+        delay_p99_ms=percentiles[98],
+    )
 
 
 def run_catch_up(cluster: Cluster) -> None:
@@ -240,12 +240,17 @@ async def run_tokens(cluster: Cluster) -> None:
         )
 
 
-PHASES = [run_delivery, run_valkey, run_idle, run_streams, run_catch_up, run_tokens]
+PHASES = {
+    "delivery": run_delivery,
+    "valkey": run_valkey,
+    "idle": run_idle,
+    **{mode: partial(run_streams, mode) for mode in ("commits", "appender", "followed")},
+    "catch-up": run_catch_up,
+    "tokens": run_tokens,
+}
 
 if __name__ == "__main__":
-    for phase in PHASES:
-        if phase.__name__.removeprefix("run_") in sys.argv[1:] or len(sys.argv) == 1:
-            with run_cluster() as running:
-                result = phase(running)
-                if result is not None:
-                    asyncio.run(result)
+    for name in sys.argv[1:] or PHASES:
+        with run_cluster() as running:
+            if coroutine := PHASES[name](running):
+                asyncio.run(coroutine)

@@ -199,13 +199,22 @@ impl NodeService {
         Box::pin(async move { data::export_group(self.get_node()?, tenant, request).await })
     }
 
-    /// Reads one response of `Watcher.Watch`, without waiting.
+    /// Reads the first response of `Watcher.Watch`.
     pub fn read_changes<'a>(
         &'a self,
         tenant: &'a str,
         request: &'a api::WatchRequest,
     ) -> BoxFuture<'a, Result<api::WatchResponse>> {
-        Box::pin(async move { data::read_changes(self.get_node()?, tenant, request).await })
+        Box::pin(async move { data::read_changes(self.get_node()?, tenant, request, false).await })
+    }
+
+    /// Reads a later response of a stream that has begun on this boot, without waiting.
+    pub fn read_later_changes<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::WatchRequest,
+    ) -> BoxFuture<'a, Result<api::WatchResponse>> {
+        Box::pin(async move { data::read_changes(self.get_node()?, tenant, request, true).await })
     }
 
     /// Waits until a response can follow the one with `known_version`, after which `request` continues.

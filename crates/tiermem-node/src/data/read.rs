@@ -88,6 +88,15 @@ pub(crate) async fn read_inline(
     Ok(read(node, tenant, request, LargeData::Inline, None).await?.0)
 }
 
+/// As [`read_inline`], for a committed state that need not be the latest one.
+pub(super) async fn read_committed(
+    node: &Arc<Node>,
+    tenant: &str,
+    request: &api::ReadRequest,
+) -> Result<api::ReadResponse> {
+    Ok(read(node, tenant, request, LargeData::Inline, Some(&mut None)).await?.0)
+}
+
 /// Returns a `streamed` response without data if the read is too large or slow for a shared stream. With
 /// `condition`, the caller accepts an unconfirmed result, for which that is set.
 pub fn read_small<'a>(

@@ -1,7 +1,8 @@
 //! The two steps of a watch on the leader: wait for a change, and read it.
 //!
 //! Invariants:
-//! - Only a linearizable read produces a response or a conflict. The applied state only ends a wait.
+//! - The first response of a stream is a linearizable read. Each later one is of a later committed state of
+//!   the same node, and so of a moment during the stream, without a round between the nodes.
 //! - A wait holds no permit and no snapshot, and sends no message.
 
 mod cursor;
@@ -15,7 +16,7 @@ use tiermem_shard::query;
 use tiermem_storage::catch_violation;
 
 use self::cursor::{Cursor, TraceSource};
-use super::read::read_inline;
+use super::read::{read_committed, read_inline};
 use crate::node::Node;
 
 /// A response has at least one record, and otherwise at most this many records and bytes.
@@ -31,15 +32,21 @@ struct Watch<'a> {
     cursor: Option<Cursor>,
 }
 
-/// Returns the version of the group, and the first records that `request` selects.
+/// Returns the version of the group, and the first records that `request` selects. `is_continuation` states
+/// that this node has returned an earlier response of the stream.
 pub(crate) async fn read_changes(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::WatchRequest,
+    is_continuation: bool,
 ) -> Result<api::WatchResponse> {
     let watch = Watch::resolve(node, tenant, request)?;
     let read = watch.create_read(watch.count_page_records()?);
-    let response = read_inline(node, tenant, &read).await.map_err(|error| match error.kind() {
+    let result = match is_continuation {
+        true => read_committed(node, tenant, &read).await,
+        false => read_inline(node, tenant, &read).await,
+    };
+    let response = result.map_err(|error| match error.kind() {
         // The count was that of other records.
         ErrorKind::LimitExceeded => Error::unavailable(format!("the trace has changed: {error}")),
         ErrorKind::InvalidArgument if watch.cursor.is_some() => cursor::create_replacement_error(),
@@ -66,7 +73,8 @@ pub(crate) async fn wait_for_changes(
         }
         tokio::select! {
             biased;
-            () = change => {}
+            // The commit then writes its records through to DRAM before the read looks for them.
+            () = change => tokio::task::yield_now().await,
             () = watch.shard.wait_for_leadership_end() => return Err(Error::not_leader(None)),
         }
     }

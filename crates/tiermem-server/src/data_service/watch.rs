@@ -106,7 +106,7 @@ impl DataService {
         let request = &position.request;
         service.wait_for_changes(tenant, request, position.version).await?;
         let options = CallOptions { deadline: None, may_forward: false };
-        let read = |_| async { Ok((service.read_changes(tenant, request).await?, None)) };
+        let read = |_| async { Ok((service.read_later_changes(tenant, request).await?, None)) };
         let call = self.run_call(options, request, Effect::None, Metering::Exempt, read);
         // Boxed, so that a waiting stream does not carry the state of a read.
         let (response, _): (_, Option<WatchStream>) = Box::pin(call).await?;

@@ -222,7 +222,7 @@ impl WatchStore for SimulatedClient {
                     "a change has not woken {request:?}"
                 ),
             }
-            service.read_changes(DEFAULT_TENANT, &request).await
+            service.read_later_changes(DEFAULT_TENANT, &request).await
         };
         self.call(call).await.0
     }
