@@ -31,6 +31,11 @@ A revocation has no request ID. Any tenant could otherwise fill the request log 
 | Merge the revocations of the newest backup of the map, as for stored tokens | It loses those of the last seconds, needs a backup of the map after each revocation, and lets a clone with the same credentials sign tokens for its source. |
 | **Bind each token to the identity of the cluster** | A restore or a copy ends all signed tokens. They are short-lived, and an application already signs a new one after a refusal. No backup has a revocation. |
 
+## Measurements
+
+One run of `python/benchmarks/watches.py tokens`, with five nodes of a development build without TLS: one Python process got 100,000 tokens at 26,000 a second, for 43 us of node CPU time and 534 bytes on loopback each.
+With 1,000 and 2,000 entries, eight callers made 1,400 and 860 revocations a second, for 14 and 15 kB on loopback each.
+
 ## Cost on 300 nodes
 
 Signing and verifying are local. They share the clock round of their node, which runs at most once a second while expiring tokens are in use. A revocation is one entry of the control group, and one delta and one

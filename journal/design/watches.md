@@ -22,7 +22,8 @@ The replica looks up the changed keys of each applied batch among the watched ro
 Without watchers it costs one uncontended lock for each batch. A group is also hidden by the deletion of its namespace, so its watcher watches that row too. That row counts the groups, so only a change
 of its `created_version` wakes: otherwise each new thread of an adapter would wake all followers of its namespace.
 
-The applied state only ends the wait. The response comes from an ordinary linearizable read, so that a deposed leader reports no false conflict.
+The first response of a stream is an ordinary linearizable read, so that a deposed leader reports no false conflict. At first, each later one was too. They now read the committed state of the same node, which is at
+least as new, and so save a round between the nodes.
 
 No timer runs on the node for an idle stream. The stream ends through signals: the end of the leadership, a split, a change of the tokens in the map, and the expiry of its token. An idle client
 probes its node every 3 s, so it leaves a paused leader after about 6 s at most, and a killed one at once.
@@ -39,7 +40,21 @@ gives 3 at the same delay, and a record after a pause still leaves at once. One 
 
 Dropping an appender abandons its commit synchronously, so that the caller's next write cancels it. A background flush could otherwise recreate a trace that the caller has just deleted.
 
+## Measurements
+
+`python/benchmarks/watches.py`, with five nodes of a development build on a shared machine, tmpfs and loopback. Each figure is one run, and precedes the removal of that round.
+
+| Figure | tiermem | Comparison |
+|---|---|---|
+| From an acknowledged append to a follower in another process, p50 and p99 | 0.16 and 0.54 ms | `XREAD` of one Valkey server without replicas or persistence: 0.06 and 0.23 ms |
+| The same from the start of the append, p50 | 1.8 ms | 0.42 ms |
+| A token at 300 streams of 50 a second, through appenders: CPU time, file bytes, network bytes | 401 us, 5.1 kB, 820 B | One commit for each: 539 us, 10.3 kB, 1,695 B |
+| With a follower for each stream: CPU time; delay p50 and p99 | 571 us; 36 and 64 ms | |
+| A million records of 6 bytes through one appender, and then one follower, in Python | 1.1 million a second, both | |
+
+A third of the commits does not cost a third of the CPU time: at a lower rate, fewer commits share each message and each fsync. The phases of this run shared one cluster, so the later ones also paid for the background work of the first.
+
 ## Cost on 300 nodes
 
-Nothing goes to the control group or the archive, and an idle follower causes no message between nodes. A delivered batch costs one read. After a failover, each follower of the shard opens one stream, with the
+Nothing goes to the control group or the archive, and an idle follower causes no message between nodes. A delivered batch costs one local read. After a failover, each follower of the shard opens one stream, with the
 backoff of any read. A client sends one probe every 3 s to each node on which it has an idle stream, and at most 10 a second with many streams.
