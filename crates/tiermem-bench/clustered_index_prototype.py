@@ -32,7 +32,7 @@ def compute_centroids(vectors: Vectors, cluster_length: int) -> Vectors:
 def measure_shares(
     vectors: Vectors, queries: Vectors, run_length: int, cluster_length: int
 ) -> tuple[float, float]:
-    """Cluster each run of vectors. Return the probed vectors and the centroids, as shares of all."""
+    """Cluster each run of vectors. Return the shares of the probed vectors and the centroids."""
     centroid_lists: list[Vectors] = []
     cluster_lists = []
     for start in range(0, len(vectors), run_length):
@@ -58,4 +58,9 @@ for vector_count in (5000, len(rows) - QUERY_COUNT):
             shares = measure_shares(
                 rows[:vector_count], rows[-QUERY_COUNT:], run_length, cluster_length
             )
-            print(vector_count, run_length, cluster_length, *(f"{share:.1%}" for share in shares))
+            print(
+                vector_count,
+                run_length,
+                cluster_length,
+                *(f"{share:.1%}" for share in shares),
+            )
