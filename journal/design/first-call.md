@@ -55,3 +55,6 @@ cluster, those handshakes and their answers cost more than the round trip that t
 A client now tries one node at a time: a random seed, however many it has, and then the presumed or preferred leader. It probes the others, as before, once that node has failed or
 has taken 50 ms. The first read always goes through the seed. In a cluster of five nodes that are all seeds, that costs the first read one round trip, as in the table above, and a first
 commit three. A hung seed or leader costs a new client 50 ms.
+
+On 20 nodes that were all seeds, each of 30 new clients had one or two connections after a read and a commit. The latency of a first read on separate machines was not measured. By its round trips,
+it still misses five TCP exchanges: the seed often has to connect to the leader too. The change exposed [CLIENT-41](../bugs/client-41-only-connection-is-cut-off.md).

@@ -91,9 +91,11 @@ A client with 200 turns/s has a stream to each node, as it had.
 While a zone hangs, each of its nodes gets the queries of two round trips from each client, and then none. A client tries to reach such a node at most every 5 s, and only while its reads lack it.
 Shards that lack one voter there cost three queries and a round. Those that lack two cost what they did before.
 
-With 4 of 20 nodes stopped, in one run, recall p50 was 1.3 exchanges. 70% of the reads were confirmed by the client, and three quarters of those had a round beside their queries. The p99 was still
-213 ms two seconds after the stop, because the first read at each hung leader waited 200 ms before the client asked who leads. The reports have that answer, so a first attempt
-whose leader is late now follows two followers that name the same other leader (`leader_change.rs`).
+With 4 of 20 nodes stopped, in two runs, recall p50 was 1.3 exchanges. 70 to 74% of the reads were confirmed by the client, and about four fifths of those had a round beside their queries.
+
+The first read at a hung leader waited 200 ms before the client asked who leads. The reports have that answer, so a first attempt whose leader is late now follows two followers that name the
+same other leader (`leader_change.rs`). After the election, such a read took 19 to 24 ms instead of 238 to 248 (three reads each, 3 ms, a loaded machine). It does not help during the election:
+in the first seconds after the stop of those four nodes, the p99 was 210 to 480 ms both with and without it.
 
 ## What stands in the way
 
