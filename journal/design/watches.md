@@ -35,24 +35,37 @@ grown past the cursor again would look like its continuation.
 
 ## The appender
 
-It is a part of the client, and needs no change of the commit. A first design sent a batch 50 ms after the previous one, which puts 2.5 tokens of 20 ms into a commit. Counting from the oldest queued record
-gives 3 at the same delay, and a record after a pause still leaves at once. One commit is in flight, which gives the order without conditions.
+It is a part of the client, and needs no change of the commit. One commit is in flight, which gives the order without conditions. A record after a pause leaves at once.
+
+The first design sent a batch 50 ms after its oldest record, which puts three tokens of 20 ms into a commit. That saved less than expected, because at a lower rate fewer commits share each message and each fsync.
+All appenders of a process now send at the same multiples of 50 ms. A commit then has only 2.5 tokens, but the commits arrive together. Streams in separate processes do not gain from that.
 
 Dropping an appender abandons its commit synchronously, so that the caller's next write cancels it. A background flush could otherwise recreate a trace that the caller has just deleted.
 
 ## Measurements
 
-`python/benchmarks/watches.py`, with five nodes of a development build on a shared machine, tmpfs and loopback. Each figure is one run, and precedes the removal of that round.
+`python/benchmarks/watches.py`, with five nodes of a development build on a shared machine, tmpfs and loopback. Each figure is one run.
 
-| Figure | tiermem | Comparison |
+| A token at 300 streams of 50 a second, from one process | CPU time of the nodes | File bytes | Network bytes |
+|---|---|---|---|
+| One commit for each | 539 us | 10.3 kB | 1,695 B |
+| Appenders with a timer each | 249 us | 5.0 kB | 668 B |
+| Appenders with shared send times | 116 us | 2.0 kB | 528 B |
+| The same with a follower for each stream, whose delay was 37 ms at p50 and 64 ms at p99 | 132 us | 1.9 kB | 555 B |
+
+| From an append to a follower in another process | p50 and p99 after the acknowledgement | p50 after the call |
 |---|---|---|
-| From an acknowledged append to a follower in another process, p50 and p99 | 0.16 and 0.54 ms | `XREAD` of one Valkey server without replicas or persistence: 0.06 and 0.23 ms |
-| The same from the start of the append, p50 | 1.8 ms | 0.42 ms |
-| A token at 300 streams of 50 a second, through appenders: CPU time, file bytes, network bytes | 401 us, 5.1 kB, 820 B | One commit for each: 539 us, 10.3 kB, 1,695 B |
-| With a follower for each stream: CPU time; delay p50 and p99 | 571 us; 36 and 64 ms | |
-| A million records of 6 bytes through one appender, and then one follower, in Python | 1.1 million a second, both | |
+| Each response confirmed | 0.16 and 0.54 ms | 1.8 ms |
+| Only the first response confirmed | 0.22 and 0.67 ms | 2.1 ms |
+| `XREAD` of one Valkey server without replicas or persistence, two runs | 0.05 to 0.06 and 0.17 to 0.23 ms | 0.33 to 0.42 ms |
 
-A third of the commits does not cost a third of the CPU time: at a lower rate, fewer commits share each message and each fsync. The phases of this run shared one cluster, so the later ones also paid for the background work of the first.
+On loopback, the removal of the round thus showed no gain in latency. It stays for its CPU time and for real networks, where it has not been measured. Before it, 300 followers added 170 us to each token, with a timer for
+each appender; now they add 16 us.
+
+One Python process appended a million records of 6 bytes at 1.1 million a second, and followed them at the same rate.
+
+With 10,000 idle followers, the five nodes together used 11.9% of a core, against 1.9% without them, and the client 4.2%. That has not been profiled. The suspect is the client's probe, `GetRouting`, if it keeps
+idle replicas at their short heartbeat interval. An HTTP/2 ping would avoid that.
 
 ## Cost on 300 nodes
 

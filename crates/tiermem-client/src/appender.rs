@@ -4,7 +4,7 @@
 //! the records, each once.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -85,8 +85,16 @@ impl Group {
     }
 }
 
+/// The first time after `now` that is a multiple of the positive `interval` after a start that all appenders
+/// of the process share. Their commits thus arrive together, and share the messages and the fsyncs of a node.
+fn find_next_tick(now: Instant, interval: Duration) -> Instant {
+    static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let phase_ns = now.duration_since(*START_TIME).as_nanos() % interval.as_nanos();
+    now + (interval - Duration::from_nanos(phase_ns as u64))
+}
+
 impl Appender {
-    /// The usual `max_delay`. At 50 records a second, three share a commit.
+    /// The usual `max_delay`. At 50 records a second, two or three share a commit.
     pub const DEFAULT_MAX_DELAY: Duration = Duration::from_millis(50);
 
     /// Queues `record`, and returns at once. After an error, the record is not queued. The error is that of
@@ -113,7 +121,10 @@ impl Appender {
         let may_wait = previous_time.is_some_and(|time| now - time < self.max_delay)
             && state.pending_bytes < BATCH_BYTES
             && state.queue.len() < BATCH_RECORD_COUNT;
-        self.shared.lower_send_time(&mut state, if may_wait { now + self.max_delay } else { now });
+        self.shared.lower_send_time(
+            &mut state,
+            if may_wait { find_next_tick(now, self.max_delay) } else { now },
+        );
         Ok(())
     }
 
