@@ -146,6 +146,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [`status` shortly after a split](design/split-status-race.md)
 - [Changes of all peer addresses at once](design/address-changes.md)
 - [A faster start of all nodes](design/faster-start.md)
+- [The packets of a turn, and the detection of failures](design/packets-of-a-turn.md)
 - [Sentinel groups](design/sentinel-groups.md)
 - [Maps with 10,000 shards](design/large-maps.md)
 - [Scale](design/scale.md)
