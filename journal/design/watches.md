@@ -64,10 +64,10 @@ each appender; now they add 16 us.
 
 One Python process appended a million records of 6 bytes at 1.1 million a second, and followed them at the same rate.
 
-With 10,000 idle followers, the five nodes together used 11.9% of a core, against 1.9% without them, and the client 4.2%. That has not been profiled. The suspect is the client's probe, `GetRouting`, if it keeps
-idle replicas at their short heartbeat interval. An HTTP/2 ping would avoid that.
+With 10,000 idle followers, the five nodes together used 11.9% of a core, against 1.9% without them, and the client 4.2%. That has not been profiled. The client's probe, `GetRouting`, counts as demand, which keeps the
+replicas of its node at their short heartbeat interval. An HTTP/2 ping would avoid that, but the followers would then wait longer for an election.
 
 ## Cost on 300 nodes
 
-Nothing goes to the control group or the archive, and an idle follower causes no message between nodes. A delivered batch costs one local read. After a failover, each follower of the shard opens one stream, with the
+Nothing goes to the control group or the archive, and an idle follower causes no message between nodes, except that its probes keep the replicas of its node awake. A delivered batch costs one local read. After a failover, each follower of the shard opens one stream, with the
 backoff of any read. A client sends one probe every 3 s to each node on which it has an idle stream, and at most 10 a second with many streams.
