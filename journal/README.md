@@ -97,6 +97,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The node that keeps the warm copy](design/warm-copy-location.md)
 - [One reconciler, and the cost of an idle node](design/reconciler.md)
 - [I/O scheduler](design/io-scheduler.md)
+- [The charges of background entries, and the reserve of compaction](design/background-charges.md)
 - [Where the time goes](design/where-the-time-goes.md)
 - [The benchmark of a cooling wave, and its baseline](design/cooling-wave-benchmark.md)
 - [Pipelined read-backs, large groups and promotions](design/pipelined-migration.md)
@@ -121,6 +122,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Verifying a pack before the last local copy is dropped](design/pack-verification.md)
 - [An S3 service that we did not write](design/real-s3.md)
 - [S3 settings and refusals](design/s3-settings.md)
+- [Merging the records of a trace at their upload](design/trace-merging.md)
 - [Backups in the bucket](design/backups.md)
 - [Export and import](design/export.md)
 - [Copies of a cluster on one archive](design/archive-ownership.md)

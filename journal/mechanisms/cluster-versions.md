@@ -12,6 +12,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | TTLs of objects | The field 9 of a tagged commit, the field 4 of a put, the operation `SetTtl` and the shard command `ExpireObjects`; the TTL in an object row, `has_deferred_ttls` and `commit_version` of a group, and `object_expiry_cursor` of the shard row; the entries of objects in the table 16, and the table `ObjectExpiryTimes`; the garbage kinds `DeferredTtls` and `FutureObjectTtls` |
 | Signed tokens | The control command `RevokeSignedTokens`; `revocations` and `access_version` in the cluster map; a map delta with an empty access table in place of an unchanged one; the peer call `WriteWithSignedToken`; the service `SignedTokens`, and five numbers in `tiermem-forwarded-token` |
 | Watches | The service `Watcher` and `ReadRequest.if_changed_since`. Nothing is stored, so they need no `finalize`. |
+| Merged records | The shard command `MergeTracePayloads`. Its rows have the format of version 7. |
 | Sequence markers | One writer for each service; the peer calls `RequestMarkers`, `WriteMarkers` and `DiscardStalledPacks`; attempts that keep a stored pack through an outage |
 | Term queries | `TermQuery` and `accepts_condition` in `pipeline.proto`. Clients send them from version 8 on. Version 7 refuses the query, and answers the read without a condition after its own round. |
 

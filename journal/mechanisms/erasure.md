@@ -36,7 +36,7 @@ A slow upload or download holds a file with deleted data for at most 10 minutes,
 then fails without effect, and the download resumes unless its object has changed.
 The export of a group with deleted or trimmed data fails
 once it has delayed a pass for an eighth of the deadline. Any other export moves its remaining rows to an unnamed file in the
-data directory, and continues. It holds files as a download does, so it fails if it then needs an overwritten value in an erased file.
+data directory, and continues. It holds files as a download does, so it fails if it then needs an overwritten value or a since merged record in an erased file.
 
 Nodes and the archive are erased independently. One that is down delays its own part. A segment from
 an earlier start of its node also waits for any shard that has no quorum, and the packs of a shard
@@ -67,7 +67,7 @@ fewer round trips. The listing of the scrub covers later ages.
   directory of each segment. Both are paced by the I/O scheduler.
 - Each segment and each pack with a deleted or overwritten payload of those groups is rewritten. A shard uploads one
   new pack at a time. In a full archive, it deletes each old pack before the next, and ends the retention of replaced backups.
-- A trim within one append costs a rewrite of up to 256 KiB in each pass. The new payload starts on NVMe, and no version changes.
+- A trim within one append or one merged payload costs a rewrite of up to 256 KiB in each pass. The new payload starts on NVMe, and no version changes.
 - A group with a deleted object leaves DRAM at the next pass, until its next touch or its pin loads it.
 - Each upload takes two entries in the Raft log, and each unanswered one leaves an empty object for ever.
 - The index has the hashes of the groups in each pack, so a pass reads only packs with a

@@ -6,26 +6,23 @@
 use tiermem_shard::Relocate;
 
 /// The proposal, the replication and the fsyncs of the log.
-const ENTRY_BYTES: u64 = 48 << 10;
+const ENTRY_BYTES: u64 = 96 << 10;
 /// The row of a group, its due time and its plan.
-const GROUP_BYTES: u64 = 12 << 10;
-/// The row of a payload that gets other locations, and the references to its files.
-const CHANGE_BYTES: u64 = 8 << 10;
-/// The row of a payload that a merge removes.
-const REMOVAL_BYTES: u64 = 6 << 10;
+const GROUP_BYTES: u64 = 6 << 10;
+/// The row of a payload that is relocated, added or removed, and the references to its files.
+const CHANGE_BYTES: u64 = 6 << 10;
 
 /// The rows that an entry changes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct EntrySize {
     pub group_count: usize,
     pub change_count: usize,
-    pub removal_count: usize,
 }
 
 impl From<&Relocate> for EntrySize {
     fn from(entry: &Relocate) -> Self {
         let change_count = entry.groups.iter().map(|group| group.changes.len()).sum();
-        Self { group_count: entry.groups.len(), change_count, removal_count: 0 }
+        Self { group_count: entry.groups.len(), change_count }
     }
 }
 
@@ -34,6 +31,5 @@ impl EntrySize {
         ENTRY_BYTES
             + self.group_count as u64 * GROUP_BYTES
             + self.change_count as u64 * CHANGE_BYTES
-            + self.removal_count as u64 * REMOVAL_BYTES
     }
 }

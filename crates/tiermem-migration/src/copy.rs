@@ -1,5 +1,7 @@
 //! Makes the copies of an attempt. A failure affects only the payloads that it concerns.
 
+mod trace_merging;
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -231,7 +233,8 @@ impl<'a> Copier<'a> {
     async fn copy_chunks(&self, tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
         let chunks = split_by_size(tasks, PACK_BYTES, |task| task.payload.size);
         let mut total = CopyReport::default();
-        for report in join_all(chunks.into_iter().map(|c| self.copy_chunk(c, topology))).await {
+        for report in join_all(chunks.into_iter().map(|c| self.copy_chunk(c, topology, true))).await
+        {
             total.merge(report);
         }
         total
@@ -281,8 +284,13 @@ impl<'a> Copier<'a> {
         report
     }
 
-    /// Copies at most one pack of payloads.
-    async fn copy_chunk(&self, tasks: Vec<CopyTask>, topology: &Topology) -> CopyReport {
+    /// Copies at most one pack of payloads, and a second one with the sources of refused merges.
+    async fn copy_chunk(
+        &self,
+        tasks: Vec<CopyTask>,
+        topology: &Topology,
+        allows_merges: bool,
+    ) -> CopyReport {
         let (migrator, priority) = (&self.engine.migrator, self.select_priority(&tasks, topology));
         let transfer_permit = self.admit_transfer(&tasks).await;
         let create_item = |task: CopyTask| {
@@ -326,10 +334,17 @@ impl<'a> Copier<'a> {
         {
             item.data = value.map_err(|error| self.record_error(error)).ok();
         }
+        let mut merges = match allows_merges {
+            true => self.merge_traces(&mut items, topology).await,
+            false => Default::default(),
+        };
         self.write_local_copies(&mut items, priority).await;
         let permits = (upload_permit, memory_permit, transfer_permit);
+        let after_put = self.write_merged_copies(&mut merges, priority);
         let pack_sizes = Vec::from_iter(
-            RequestClass::from(priority).run_requests(self.upload_pack(&mut items, permits)).await,
+            RequestClass::from(priority)
+                .run_requests(self.upload_pack(&mut items, after_put, permits))
+                .await,
         );
         for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
             for location in added {
@@ -354,11 +369,21 @@ impl<'a> Copier<'a> {
             }
         }
         let copies = items.into_iter().map(|item| (item.task, item.added)).collect();
-        CopyReport { copies, pack_sizes }
+        let mut report = CopyReport { copies, pack_sizes };
+        let refused = self.commit_merges(merges, &mut report).await;
+        if !refused.is_empty() {
+            report.merge(Box::pin(self.copy_chunk(refused, topology, false)).await);
+        }
+        report
     }
 
-    /// Drops the data of `items` and `permits` at the end of the PUT.
-    async fn upload_pack(&self, items: &mut [Item], permits: impl Sized) -> Option<(PackId, u64)> {
+    /// Runs `after_put` if the PUT succeeds, and then drops the data of `items` and `permits`.
+    async fn upload_pack(
+        &self,
+        items: &mut [Item],
+        after_put: impl Future<Output = ()>,
+        permits: impl Sized,
+    ) -> Option<(PackId, u64)> {
         let Engine { migrator, shard, upload_backoff, .. } = self.engine;
         let (mut builder, mut offsets, mut yield_offset) = (PackBuilder::default(), Vec::new(), 0);
         for (index, item) in items.iter_mut().enumerate().filter(|(_, i)| i.task.additions.upload) {
@@ -387,6 +412,9 @@ impl<'a> Copier<'a> {
         let is_only_copy = offsets.iter().any(|(index, _)| items[*index].task.uploads_only_copy);
         let result =
             self.runner.uploader.start_upload(pack, builder, is_only_copy, self.purpose).await;
+        if result.is_ok() {
+            after_put.await;
+        }
         items.iter_mut().for_each(|item| item.data = None);
         drop((permits, self.copy_slot.lock().take()));
         let result = result.inspect_err(|_| upload_backoff.record_upload(false));

@@ -52,6 +52,10 @@ impl Counters {
         totals.abandoned_count += abandoned_count as u64;
     }
 
+    pub(crate) fn record_merge(&self, source_count: usize) {
+        self.0.lock().merged_count += source_count as u64;
+    }
+
     pub(crate) fn record_relocation(&self, bytes: u64) {
         self.0.lock().relocated_bytes += bytes;
     }

@@ -126,6 +126,11 @@ impl GroupRecord {
             + self.extension.metadata_bytes.unwrap_or(0)
     }
 
+    /// An upper bound of the number of records in its traces, once the metadata is counted.
+    pub fn estimate_max_record_count(&self) -> u64 {
+        self.extension.metadata_bytes.unwrap_or(0) / RECORD_BYTES
+    }
+
     /// What `object`, which is stored under `key`, contributes to `metadata_bytes`.
     pub(crate) fn measure_object(&self, group: &GroupKey, key: &[u8], object: &ObjectRow) -> u64 {
         let GroupExtension { metadata_bytes, count_cursor, .. } = &self.extension.0;

@@ -245,6 +245,9 @@ pub enum Command {
         /// For each page, the slots of its rows.
         row_slots: Vec<Vec<Slot>>,
     },
+    /// Replaces small payloads of traces with uploaded ones, and changes no version. It needs cluster
+    /// version 8. Yields [`Outcome::Merged`].
+    MergeTracePayloads(crate::trace_merging::MergeBatch),
 }
 
 /// The longer TTL that a later shard of a restored namespace sets in its first shard.
@@ -586,6 +589,8 @@ pub enum Outcome {
     DeletedNamespaces(Vec<String>),
     /// The groups that have lost objects, each with its removed payloads, except those collected later.
     ExpiredObjects(Vec<(GroupKey, Vec<PayloadId>)>),
+    /// For each merge, whether it was applied.
+    Merged(Vec<bool>),
 }
 
 /// The result of a commit or a namespace deletion.

@@ -52,6 +52,7 @@ mod shard_extension;
 mod split;
 pub mod tags;
 mod tenant_deletion;
+pub mod trace_merging;
 mod trace_trimming;
 pub mod trimmed_payloads;
 mod ttl_stamps;
@@ -251,6 +252,9 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
                 replacement.suffix.uncompressed_size = uncompressed_sizes.get(&index).copied();
                 writer.replace_trimmed_payload(replacement, time)?;
             }
+        }
+        Command::MergeTracePayloads(batch) => {
+            return writer.merge_trace_payloads(&batch).map(Outcome::Merged);
         }
         Command::StoreSearchPages(write) => writer.store_search_pages(write, None)?,
         Command::ReplaceSearchPages { write, row_slots } => {

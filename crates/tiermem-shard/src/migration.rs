@@ -200,20 +200,7 @@ impl Writer<'_> {
     ) -> Result<Result<(), RelocateError>> {
         // A location that the payload has already is no new reference, so a duplicate succeeds.
         for location in subtract(locations, &payload.locations) {
-            let is_allowed = match location.file {
-                FileId::Segment(segment) => {
-                    self.can_reference_segment(segment)?
-                        || self.can_replace_former_copy(segment, payload)?
-                }
-                FileId::Pack(pack) => {
-                    let end = location.offset.checked_add(payload.size.into());
-                    pack.epoch == epoch
-                        && self.get_file(location.file)?.is_some_and(|file| {
-                            !file.is_damaged && end.is_some_and(|end| end <= file.length)
-                        })
-                }
-            };
-            if !is_allowed {
+            if !self.can_add_location(epoch, location, payload)? {
                 return Ok(Err(RelocateError::StaleLocation));
             }
         }
@@ -223,6 +210,28 @@ impl Writer<'_> {
             && new_intact >= old_intact
             && new_confirmed >= old_confirmed;
         Ok(if is_sufficient { Ok(()) } else { Err(RelocateError::InsufficientCopies) })
+    }
+
+    /// Whether the attempt `epoch` may give `payload`, which has its stored locations, a copy at `location`.
+    pub fn can_add_location(
+        &mut self,
+        epoch: Epoch,
+        location: &Location,
+        payload: &PayloadRecord,
+    ) -> Result<bool> {
+        Ok(match location.file {
+            FileId::Segment(segment) => {
+                self.can_reference_segment(segment)?
+                    || self.can_replace_former_copy(segment, payload)?
+            }
+            FileId::Pack(pack) => {
+                let end = location.offset.checked_add(payload.size.into());
+                pack.epoch == epoch
+                    && self.get_file(location.file)?.is_some_and(|file| {
+                        !file.is_damaged && end.is_some_and(|end| end <= file.length)
+                    })
+            }
+        })
     }
 
     /// Measures the redundancy of the undamaged, reachable copies, and of the confirmed ones among

@@ -15,6 +15,7 @@ mod erasure;
 mod group;
 mod history;
 mod pins;
+mod replacement;
 #[cfg(test)]
 mod tests;
 
@@ -257,6 +258,10 @@ impl DramTier {
             update(group);
             self.update_charge(state, key, old_bytes)
         });
+        self.evict_to_capacity();
+    }
+
+    fn evict_to_capacity(&self) {
         while self.used_bytes() + self.history_bytes.load(Relaxed) > self.capacity_bytes {
             let Some((partition, queue)) = self.select_victim() else { return };
             partition.update(|state| {

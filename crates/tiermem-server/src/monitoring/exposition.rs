@@ -191,6 +191,10 @@ impl Families {
             pairs.zip(counters.flow_bytes.as_flattened().iter().map(|bytes| *bytes as f64)),
         );
         self.add_value(
+            ("merged_payloads_total", "Small payloads of traces that uploads have merged."),
+            migrations.merged_payloads as f64,
+        );
+        self.add_value(
             ("replica_moves", "Replicas of led shards that are being replaced."),
             migrations.replica_moves as f64,
         );

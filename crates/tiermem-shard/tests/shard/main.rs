@@ -21,6 +21,7 @@ mod splits;
 mod tags;
 mod tenants;
 mod tombstones;
+mod trace_merges;
 mod trims;
 mod ttl_stamps;
 mod unlocated_payloads;

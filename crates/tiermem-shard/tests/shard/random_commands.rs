@@ -12,6 +12,7 @@ use tiermem_proto::codec::version::Feature;
 
 use crate::fixture::*;
 use crate::model::{Group, compute_commit, compute_page, compute_read};
+use crate::trace_merges::{build_merge, build_merge_command};
 
 const NAMESPACES: [&str; 2] = ["n", "n\0"];
 const GROUPS: [&str; 3] = ["a", "a\0", "b"];
@@ -30,9 +31,10 @@ struct Simulation {
     /// The current boot of each node, and the sequence number of its open segment.
     holders: BTreeMap<u32, (u8, u64)>,
     payload_count: u64,
-    /// By the sequence number of each replacement, the original of its first byte.
-    origins: BTreeMap<u64, ByteId>,
+    /// By the sequence number of each replacement or merged payload, the originals of its bytes.
+    origins: BTreeMap<u64, Vec<ByteId>>,
     has_object_ttls: bool,
+    has_merges: bool,
 }
 
 impl Simulation {
@@ -221,7 +223,8 @@ impl Simulation {
         assert!(record.may_have_trimmed_payloads());
         let (old_id, trimmed_bytes) = (old.record.id, old.trimmed_bytes as u32);
         self.payload_count += 1;
-        self.origins.insert(self.payload_count, self.find_origin((old_id.sequence, trimmed_bytes)));
+        let bytes = list_bytes(old_id.sequence, trimmed_bytes..old.record.get_logical_size());
+        self.record_origins(bytes);
         let suffix = NewPayload {
             locations: self.choose_segments(3),
             ..self.create_payload(old.record.get_logical_size() - trimmed_bytes)
@@ -230,9 +233,41 @@ impl Simulation {
         Some(trimmed_payloads::create_replacement_command(replacements, AgingTime(100)))
     }
 
+    /// Merges the runs among most payloads of a random group.
+    fn create_merge(&mut self) -> Option<Command> {
+        let group = self.choose_group();
+        let (record, payloads) = (self.shard.get_group(&group)?, self.shard.list_payloads(&group));
+        let mut candidates = trace_merging::MergeCandidates::default();
+        for (slot, payload) in &payloads {
+            candidates.add_payload(*slot, payload, self.random.random_bool(0.9));
+        }
+        let runs =
+            trace_merging::plan_runs(&*self.shard.snapshot(), (&group, &record), &candidates);
+        let runs = Some(runs.unwrap()).filter(|runs| !runs.is_empty())?;
+        let (epoch, mut merges) = (self.shard.begin_migration(&group), Vec::new());
+        let mut locations = self.choose_segments(1);
+        locations.push(locate_in_pack(epoch));
+        let sizes = BTreeMap::from_iter(payloads.iter().map(|(_, p)| (p.id, p.get_logical_size())));
+        for run in runs {
+            let sources = run.source_ids.iter();
+            let bytes =
+                Vec::from_iter(sources.flat_map(|id| list_bytes(id.sequence, 0..sizes[id])));
+            self.payload_count += 1;
+            let payload = self.create_payload(bytes.len() as u32);
+            self.record_origins(bytes);
+            merges.push(build_merge(run, NewPayload { locations: locations.clone(), ..payload }));
+        }
+        Some(build_merge_command(epoch, merges))
+    }
+
+    /// Records that the latest payload is a copy of `bytes`.
+    fn record_origins(&mut self, bytes: Vec<ByteId>) {
+        let origins = bytes.into_iter().map(|byte| self.find_origin(byte)).collect();
+        self.origins.insert(self.payload_count, origins);
+    }
+
     fn find_origin(&self, (sequence, offset): ByteId) -> ByteId {
-        let (sequence, start) = self.origins.get(&sequence).copied().unwrap_or((sequence, 0));
-        (sequence, start + offset)
+        self.origins.get(&sequence).map_or((sequence, offset), |bytes| bytes[offset as usize])
     }
 
     /// Creates a command, or changes the membership and returns an earlier command.
@@ -250,6 +285,12 @@ impl Simulation {
         assert_eq!(segments.chain(packs).collect::<Vec<_>>(), files);
         if self.has_object_ttls && self.random.random_bool(0.2) {
             return self.create_ttl_command();
+        }
+        if self.has_merges
+            && self.random.random_bool(0.3)
+            && let Some(command) = self.create_merge()
+        {
+            return command;
         }
         match self.random.random_range(0..48) {
             40.. => self.create_replacement().unwrap_or_else(|| self.create_commit()),
@@ -475,7 +516,7 @@ impl Simulation {
     }
 }
 
-fn run_simulation(seed: u64, has_object_ttls: bool) {
+fn run_simulation(seed: u64, has_object_ttls: bool, has_merges: bool) {
     let mut simulation = Simulation {
         random: StdRng::seed_from_u64(seed),
         shard: Shard::new(),
@@ -488,6 +529,7 @@ fn run_simulation(seed: u64, has_object_ttls: bool) {
         payload_count: 0,
         origins: BTreeMap::new(),
         has_object_ttls,
+        has_merges,
     };
     if has_object_ttls {
         simulation.shard.apply(Command::ActivateVersion(Feature::OBJECT_TTLS.get_first_version()));
@@ -522,11 +564,16 @@ proptest! {
 
     #[test]
     fn shard_matches_the_model(seed in any::<u64>()) {
-        run_simulation(seed, false);
+        run_simulation(seed, false, false);
     }
 
     #[test]
     fn shard_with_object_ttls_matches_the_model(seed in any::<u64>()) {
-        run_simulation(seed, true);
+        run_simulation(seed, true, false);
+    }
+
+    #[test]
+    fn shard_with_merges_matches_the_model(seed in any::<u64>()) {
+        run_simulation(seed, true, true);
     }
 }

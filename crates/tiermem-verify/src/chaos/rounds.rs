@@ -179,9 +179,12 @@ impl Run {
         ensure!(move_count > 0, "no move completed in the round");
         let nodes = self.nemesis.testbed.cluster.get_status().await.unwrap_or_default().nodes;
         let punched_bytes = ByteSize(nodes.iter().map(|node| node.nvme_punched_bytes).sum());
+        let merged_count: u64 =
+            nodes.iter().flat_map(|node| &node.migrations).map(|m| m.merged_payloads).sum();
         println!(
             "round {round} passed in {:.0?}: {} commits, {} reads, {move_count} moves, \
-             {sample_count} earlier groups, {disk_usage} on disk, {punched_bytes} punched by the running nodes",
+             {sample_count} earlier groups, {disk_usage} on disk, {punched_bytes} punched and \
+             {merged_count} payloads merged by the running nodes",
             start.elapsed(),
             after.commits.success_count - before.commits.success_count,
             after.reads.success_count - before.reads.success_count,

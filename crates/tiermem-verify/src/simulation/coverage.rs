@@ -39,6 +39,7 @@ pub enum CoveragePoint {
     EarlyApply,
     LostEarlyState,
     PunchedHole,
+    MergedPayload,
 }
 
 impl CoveragePoint {
@@ -69,6 +70,7 @@ impl CoveragePoint {
         (Self::EarlyApply, "stalls in which a leader applied entries early"),
         (Self::LostEarlyState, "power losses of such a leader"),
         (Self::PunchedHole, "runs with a hole in a segment"),
+        (Self::MergedPayload, "running nodes that had merged payloads of traces"),
     ];
 }
 

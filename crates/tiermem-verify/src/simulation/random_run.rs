@@ -260,10 +260,14 @@ async fn run_workload(
     if cluster.auditor.lock().has_seen_hole {
         cluster.record_coverage(CoveragePoint::PunchedHole);
     }
+    let statuses = cluster.collect_statuses();
+    let has_merged = |status: &&api::MigrationStatus| status.merged_payloads > 0;
+    for _ in statuses.iter().flat_map(|node| &node.migrations).filter(has_merged) {
+        cluster.record_coverage(CoveragePoint::MergedPayload);
+    }
     let coverage = cluster.coverage.lock().clone();
     let mut hasher = DefaultHasher::new();
     format!("{events:?}").hash(&mut hasher);
-    let statuses = cluster.collect_statuses();
     let has_joined = |node: &&api::NodeStatus| node.node_id as usize > cluster.options.node_count;
     let is_trimmed = |event: &&Event| matches!(&event.call, Call::Read { tail: None, snapshot } if snapshot.first_offset > 0);
     let partly_cold_group_count = cluster.auditor.lock().partly_cold_groups.len() as u64;

@@ -55,6 +55,7 @@ mod tenant_isolation;
 mod tenants;
 mod term_queries;
 mod token_limits;
+mod trace_merges;
 mod unequal_nodes;
 mod unlocated_backlog;
 mod warm_copies;

@@ -10,7 +10,9 @@ use crate::placement::{NAMESPACE, build_put, create_options, explain_group, wait
 
 const RECALL_SECONDS: u64 = 30;
 const OLD_RECORD_COUNT: u64 = 5;
-const OLD_BYTES: u64 = OLD_RECORD_COUNT * VALUE_BYTES as u64;
+/// No upload merges such records, so each ages by itself.
+const RECORD_BYTES: u64 = tiermem_shard::trace_merging::MAX_SOURCE_BYTES as u64 + 1;
+const OLD_BYTES: u64 = OLD_RECORD_COUNT * RECORD_BYTES;
 
 async fn wait_for_cold_bytes(
     scenario: &Scenario,
@@ -36,7 +38,8 @@ fn run_with_cold_records(script: impl AsyncFn(&Scenario) -> Result<()>) -> Resul
     run_script_with_options(create_options(RECALL_SECONDS), async |scenario| {
         scenario.commit(0, scenario.build_puts(&[(2, 20_000)])).await?;
         for _ in 0..=OLD_RECORD_COUNT {
-            scenario.commit(0, scenario.build_append()).await?;
+            let records = vec![scenario.workload.allocate_write(RECORD_BYTES as usize)];
+            scenario.commit(0, Commit { records, ..Commit::default() }).await?;
         }
         wait_for_cold_bytes(scenario, 2 * RECALL_SECONDS, OLD_BYTES).await?;
         script(scenario).await
@@ -49,12 +52,29 @@ fn unread_records_of_an_active_group_are_demoted_and_a_touch_promotes_them() -> 
         scenario.read(0).await?;
         wait_for_cold_bytes(scenario, 2, OLD_BYTES).await?;
         scenario.workload.read(&*scenario.client, 0, Some(3), true).await?;
-        wait_for_cold_bytes(scenario, 5, OLD_BYTES - 2 * VALUE_BYTES as u64).await?;
+        wait_for_cold_bytes(scenario, 5, OLD_BYTES - 2 * RECORD_BYTES).await?;
         scenario.commit(0, Commit { trim_offset: Some(2), ..Commit::default() }).await?;
-        wait_for_cold_bytes(scenario, 2, VALUE_BYTES as u64).await?;
+        wait_for_cold_bytes(scenario, 2, RECORD_BYTES).await?;
         let (namespace, group) = scenario.workload.name_group(0);
         let request = api::PrefetchRequest { namespace, group: Some(group), max_bytes: None };
         scenario.get_service(scenario.find_leader()?)?.prefetch(DEFAULT_TENANT, &request).await?;
+        wait_for_cold_bytes(scenario, 5, 0).await
+    })
+}
+
+#[test]
+fn merged_records_of_an_active_group_are_demoted_and_promoted_together() -> Result<()> {
+    run_script_with_options(create_options(RECALL_SECONDS), async |scenario| {
+        scenario.commit(0, scenario.build_puts(&[(2, 20_000)])).await?;
+        for _ in 0..OLD_RECORD_COUNT {
+            scenario.commit(0, scenario.build_append()).await?;
+        }
+        let is_uploaded = async || scenario.stat_group(0).await.is_ok_and(|s| s.fresh_bytes == 0);
+        wait_until("the records are uploaded", RECALL_SECONDS, is_uploaded).await?;
+        scenario.commit(0, scenario.build_append()).await?;
+        let merged_bytes = OLD_RECORD_COUNT * VALUE_BYTES as u64;
+        wait_for_cold_bytes(scenario, 2 * RECALL_SECONDS, merged_bytes).await?;
+        scenario.workload.read(&*scenario.client, 0, Some(2), true).await?;
         wait_for_cold_bytes(scenario, 5, 0).await
     })
 }

@@ -222,6 +222,11 @@ fn random_runs_catch_hole_beyond_payload() -> Result<()> {
 }
 
 #[test]
+fn random_runs_catch_reordered_merge_sources() -> Result<()> {
+    check_seeds(Bug::ReorderedMergeSources, "P1 intact bytes")
+}
+
+#[test]
 fn random_runs_catch_ignored_range_offset() -> Result<()> {
     check_shape(Bug::IgnoredRangeOffset, "P1 intact bytes", |shape| shape.has_range_reads)
 }

@@ -157,7 +157,8 @@ pub(crate) async fn export_group(
         format_version: request.format_version,
     };
     let is_large = pager.record.logical_bytes > WINDOW_BYTES
-        || pager.record.object_count > PAGE_ENTRY_COUNT as u64;
+        || pager.record.object_count > PAGE_ENTRY_COUNT as u64
+        || pager.record.estimate_max_record_count() > PAGE_RECORD_COUNT;
     let pin = if is_large { Some(pager.pin_files().await?) } else { None };
     let state = Arc::new((reader, pager.record.clone(), pin, permit));
     let run_step = move |step| {
@@ -218,7 +219,7 @@ pub(crate) async fn export_group(
 }
 
 impl Pager {
-    /// Holds the files of all pages, so that a writer does not make a slow export fail.
+    /// Holds the files of all pages, so that a writer or a merge does not make a slow export fail.
     async fn pin_files(&self) -> Result<Pin> {
         let Reader { node, group, .. } = &*self.reader;
         let pin = Pin::new(&node.store, []);
