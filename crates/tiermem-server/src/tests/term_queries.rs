@@ -26,6 +26,8 @@ async fn run_turns_until(nodes: &[TestNode], client: &Client, steps: &[&str]) {
             return;
         }
         assert!(Instant::now() < deadline, "no read has taken the steps {steps:?}");
+        // A busy client or node would use the round of the leader.
+        tokio::time::sleep(Duration::from_millis(5)).await;
     }
 }
 
