@@ -78,10 +78,13 @@ Five nodes on one machine, development builds, and one run for each figure. Othe
 | 1.8 GB of files of about 167 kB on the disk model, with acfe92bb (an earlier measurement) | 51 to 53 s | 2.2 | |
 | The same with holes, at 400 turns/s | 9 s, when the migration ends: 201 MB/s | 0.25 | 0.07 |
 | `tiermem-bench wave --wave-size 2GB --rate 800`, with holes from 32 KiB | 35 s on the last node, 23 s after its migration | | 1.43 |
+| The same with the two changes below, and with pipelined read-backs | 14 s on the last node, when its migration ends: 136 MB/s | | 0.03 |
 
-**The last row was a wrong guess: that holes for large payloads suffice.** Its sizes are log-normal, and 3% of the bytes are in files below 32 KiB. Their two surplus copies share the segments of the
+**The third row was a wrong guess: that holes for large payloads suffice.** Its sizes are log-normal, and 3% of the bytes are in files below 32 KiB. Their two surplus copies share the segments of the
 warm ones, so with the padding of batches a segment starts with 9% of garbage. Holes shrank the segments, which raised that share to 13%, and compaction then wrote 45 MB to free 6.
-Now a search frees payloads from 12 KiB, and the tolerated garbage refers to the size with the holes, up to twice the size without them.
+Now a search frees payloads from 12 KiB, and the tolerated garbage refers to the size with the holes, up to twice the size without them. Their separate gains were not measured.
+
+The last run still fails two gates. Its slowest node has 24.1 of the required 27.8 MB/s, which is the rate of its migration. Its cost ratio is 1.22, with 1.65 GB of garbage before the wave and 1.73 GB after it.
 
 The model has 1.6 million states with six entries, and no counterexample. Without any one of its eleven rules, it finds one. Each planted bug fails a scenario or a test of the segment store.
 A quarter of the seeds write files between large records. Two rounds of the chaos run punched over 50 MiB each, with all kinds of fault.

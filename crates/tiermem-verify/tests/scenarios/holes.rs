@@ -280,7 +280,7 @@ fn parent_of_a_split_permits_no_hole_in_the_other_half() -> Result<()> {
 
 #[test]
 fn holder_without_its_metadata_keeps_the_copy_of_an_unlocated_payload() -> Result<()> {
-    check_run(Bug::HoleInUnlocatedPayload, "an attached payload has 2 copies", || {
+    check_run(Bug::HoleInUnlocatedPayload, "is not durable", || {
         run_script_once(create_options(), async |scenario| {
             for group in 0..FILE_COUNT {
                 scenario.commit(group, scenario.build_puts(&[(STATE, FILE_BYTES)])).await?;
@@ -289,18 +289,37 @@ fn holder_without_its_metadata_keeps_the_copy_of_an_unlocated_payload() -> Resul
             let _suspensions = scenario.suspend_locators();
             scenario.commit(FILE_COUNT, scenario.build_puts(&[(STATE, FILE_BYTES)])).await?;
             sleep_seconds(7).await;
-            let mut holders = &scenario.list_holders(FILE_COUNT - 1) & &scenario.list_holders(1);
-            holders.remove(&scenario.find_leader()?);
-            let machine = holders.pop_first().context("no follower has the neighbors")?;
+            let (key, mut attached_copies) = (scenario.get_group_key(FILE_COUNT), Vec::new());
+            for machine in scenario.list_followers()? {
+                let segments = scenario.get_node(machine)?.store.segments.clone();
+                for summary in segments.list_segments() {
+                    let entries = segments.read_directory(summary.id, Priority::Repair).await?;
+                    let copies = entries
+                        .iter()
+                        .filter(|e| e.group == key && e.extent.size as usize == FILE_BYTES);
+                    let file = tiermem_proto::FileId::Segment(summary.id);
+                    attached_copies.extend(copies.map(|e| {
+                        (
+                            summary.physical_bytes,
+                            machine,
+                            Location { file, offset: e.extent.offset },
+                        )
+                    }));
+                }
+            }
+            // The largest segment has the most neighbors.
+            let (_, machine, copy) =
+                attached_copies.into_iter().max().context("no follower has the payload")?;
             scenario.cluster.wipe_metadata(machine);
             scenario.cluster.power_on(machine);
-            for group in 0..2 {
+            for group in 0..3 {
                 scenario.delete_group(group).await?;
             }
             let disk = scenario.cluster.get_machine(machine).get_storage().disk;
             wait_until("the holder punches a hole", 40, async || disk.count_punches() > 0).await?;
             ensure!(scenario.count_unlocated_payloads() > 0, "the payload has its locations");
-            scenario.cluster.audit_step();
+            sleep_seconds(1).await;
+            ensure!(scenario.has_copy(copy), "the attached copy is not durable");
             Ok(())
         })
     })
