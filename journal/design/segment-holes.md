@@ -77,10 +77,11 @@ Five nodes on one machine, development builds, and one run for each figure. Othe
 |---|---|---|---|
 | 1.8 GB of files of about 167 kB on the disk model, with acfe92bb (an earlier measurement) | 51 to 53 s | 2.2 | |
 | The same with holes, at 400 turns/s | 9 s, when the migration ends: 201 MB/s | 0.25 | 0.07 |
+| The same with all changes below, and with pipelined read-backs | 12 s, when the migration ends: 151 MB/s | 0.03 | 0.02 |
 | `tiermem-bench wave --wave-size 2GB --rate 800`, with holes from 32 KiB | 35 s on the last node, 23 s after its migration | | 1.43 |
 | The same with the two changes below, and with pipelined read-backs | 14 s on the last node, when its migration ends: 136 MB/s | | 0.03 |
 
-**The third row was a wrong guess: that holes for large payloads suffice.** Its sizes are log-normal, and 3% of the bytes are in files below 32 KiB. Their two surplus copies share the segments of the
+**The row with 1.43 was a wrong guess: that holes for large payloads suffice.** Its sizes are log-normal, and 3% of the bytes are in files below 32 KiB. Their two surplus copies share the segments of the
 warm ones, so with the padding of batches a segment starts with 9% of garbage. Holes shrank the segments, which raised that share to 13%, and compaction then wrote 45 MB to free 6.
 Now a search frees payloads from 12 KiB, and the tolerated garbage refers to the size with the holes, up to twice the size without them. Their separate gains were not measured.
 
@@ -103,4 +104,4 @@ While a shard has no leader, its unfenced segments get ten passes in about 50 s,
 
 A small batch that extends its file is preceded by as many zeros, unless the file is reused. Only files of half the full segment size were retained, but a node with under 2 GB closes its segments
 earlier than that. In the run on the disk model, the writes thus rose from 43 to 70 MB/s once the files of the import had been used up, for 26 MB/s of copies. Now a file above 1 MiB is retained too,
-while the node writes small batches. The gain of that change has not been measured. The framing and the alignment of batches are unchanged.
+while the node writes small batches. The same run then wrote 52 MB/s in its last 25 s, instead of 72; that build also had other changes of the data path. The framing and the alignment of batches are unchanged.
