@@ -97,6 +97,17 @@ def test_returned_config_selects_the_same_namespace(saver, users):
     assert saver.get_tuple(create_config(users[1], thread_id=thread_id)) is None
 
 
+def test_config_of_a_subgraph_selects_the_same_namespace(saver, users):
+    inner = create_graph(None, lambda state: {"notes": [interrupt("where?")]})
+    graph, config = create_graph(saver, inner), create_config(users[0])
+    graph.invoke({"notes": []}, config)
+    history = graph.get_state_history(graph.get_state(config).tasks[0].state)
+    assert [state.next for state in history] == [("plan",), ("__start__",)]
+    inner_config = graph.get_state(config, subgraphs=True).tasks[0].state.config
+    graph.update_state(inner_config, {"notes": ["Faro"]}, as_node="plan")
+    assert graph.invoke(None, config) == {"notes": ["Faro"]}
+
+
 def test_token_of_a_user_serves_all_adapters(secure):
     with secure.connect(secure.create_tenant("users")) as tenant_client:
         token = tenant_client.sign_token(namespace="bela", expires_in=3600)

@@ -17,6 +17,10 @@ class _RoutedThreadId(str):
 
     namespace: str
 
+    def __str__(self) -> str:
+        """LangGraph applies `str` to the thread ID of a config, which must keep `namespace`."""
+        return self
+
 
 def _select_application_fields(config: RunnableConfig) -> dict[str, Any]:
     fields = config.get("configurable", {})
