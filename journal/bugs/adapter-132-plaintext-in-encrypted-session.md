@@ -24,3 +24,12 @@ neither can other code while the `replace_items` of that class runs. `add_items`
 
 **No fix** exists if the class passes the items to another process, or to code that runs after its method has returned, and has no attribute with the session. Nothing then relates the call to an
 `EncryptedSession`, and the same call of a program without encryption must succeed. The items stay readable through the inner session. That case is an expected failure of the second test.
+
+## Fix from the arguments and the stored items alone
+
+The search of the heap is gone. Its successor asked whether `EncryptedSession` was imported, and accepted each conditional call in an empty session. Only a stored unencrypted item shows that a session
+does not belong to that wrapper, so `replace_items` now refuses unencrypted items without one. A program without the wrapper passes `allow_plaintext=True`. An outdated `if_version` is a conflict first.
+
+A session whose newest item is plaintext still accepts plaintext through the wrapper, which did not return that item either.
+
+**Tests.** `test_conditional_replacement_stores_no_plaintext_in_an_empty_session` and `test_replacement_after_a_concurrent_clear_is_a_conflict`.

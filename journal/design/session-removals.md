@@ -17,16 +17,16 @@ A removal destroys nothing, so the adapters need not know who calls. They decide
 | How does a read skip them? | Markers are in the log, so a backward read ends at one. | A separate list of ranges costs each read a second round trip. |
 | What does a restore undo? | All removals, or the newest N. It removes nothing. | Only the newest: a wrong key pops a history in many calls. Only all: that revives an intended clear. |
 | How is the input read of a TypeScript run recognized? | By the next write. | By the span of the SDK (built): with tracing disabled, a nested run's read has the same span as its caller's check. |
-| `replace_items` through an `EncryptedSession` | Refused by the stored items, and in an empty session without `if_version` if that class is loaded. | Refusing in each empty session (built) failed the documented snapshot and replacement after a concurrent clear. A function instead of the method breaks every caller. |
+| `replace_items` through an `EncryptedSession` | Refused unless the newest stored item is unencrypted, or the caller passes `allow_plaintext`. | Refusing in an empty session only if that class is loaded (built) decided from the state of the process, and left ADAPTER-132 open. A function instead of the method breaks every caller. |
 
 ## What it gives up
 
 - Through a wrapper without the context, a compaction removes a concurrent turn and can repeat a cleared history, as in the SDK's own sessions. The turn is restorable for a day.
-- A Python compaction by `response_id` replaces later turns, because no argument of the hook names the response. A model's compaction item inside an `EncryptedSession` is unchecked, because it is encrypted.
+- No argument of the Python hook names the response of a compaction by `response_id`, so the session [assumes that of its latest run](../bugs/adapter-181-compaction-of-a-response-removes-later-turns.md). A model's compaction item inside an `EncryptedSession` is unchecked, because it is encrypted.
 - A cleared session leaves an empty group until `purge_items`.
 - If a resumed Python run omits a compaction item, and that append then has an unknown outcome, the SDK refuses to resume again.
 
-Closed: ADAPTER-86, ADAPTER-92, JS-65, JS-66, JS-71, JS-72 and JS-75. Narrowed: JS-62 and JS-67, which no longer occurs through a wrapper. ADAPTER-132 has another remainder.
+Closed: ADAPTER-86, ADAPTER-92, ADAPTER-132, JS-65, JS-66, JS-71, JS-72 and JS-75. Narrowed: JS-62 and JS-67, which no longer occurs through a wrapper.
 
 ## Cost on 300 nodes
 

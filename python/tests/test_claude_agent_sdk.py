@@ -198,6 +198,15 @@ def test_import_of_an_older_transcript_keeps_the_summary(
     assert summary["data"]["custom_title"] == "3"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-183: it equals a rename")
+def test_import_whose_last_batch_is_a_title_keeps_the_summary(store: TiermemSessionStore) -> None:
+    resumed = create_turn("c", "a") + create_transcript("3")
+    for batch in create_transcript("a1"), resumed, create_transcript("a1b"), create_transcript("2"):
+        asyncio.run(store.append(KEY, batch))
+    (summary,) = asyncio.run(store.list_session_summaries(KEY["project_key"]))
+    assert summary["data"]["custom_title"] == "3"
+
+
 @pytest.mark.parametrize("split_index", [2, 3])
 @pytest.mark.parametrize("is_dropped", [True, False])
 def test_turn_after_an_import_is_ordered_by_its_time(

@@ -137,7 +137,7 @@ def test_replace_items_is_conditional_on_the_snapshot(client: Client, namespace:
     async def check_replacements() -> None:
         assert await session.get_snapshot() == ([], 0)
         version = await session.replace_items([], if_version=0)
-        version = await session.replace_items([first], if_version=version)
+        version = await session.replace_items([first], if_version=version, allow_plaintext=True)
         assert await session.get_snapshot() == ([first], version)
         await session.add_items([second])
         for outdated_version in (0, version):

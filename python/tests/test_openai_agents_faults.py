@@ -96,7 +96,9 @@ async def write_randomly(client, layout):
     else:
         items, version = await session.underlying_session.get_snapshot()
         summary = await summarize_items(items)
-        await session.underlying_session.replace_items(summary, if_version=version)
+        await session.underlying_session.replace_items(
+            summary, if_version=version, allow_plaintext=True
+        )
         return [("compacted", session_id, "-")]
     return [("added", session_id, message_id)]
 

@@ -7,8 +7,18 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
-from agents import Agent, Model, ModelResponse, Runner, Usage, function_tool
+from agents import (
+    Agent,
+    Model,
+    ModelResponse,
+    RunConfig,
+    Runner,
+    SessionSettings,
+    Usage,
+    function_tool,
+)
 from agents.memory import OpenAIResponsesCompactionSession
+from agents.memory.session import _CompactionSnapshot
 from agents.testing import assistant_message, function_call
 from session_classes import encrypt_session
 
@@ -25,7 +35,7 @@ class Chat(Model):
     def __init__(self, client, namespace, encryption):
         self.client, self.namespace, self.encryption = client, namespace, encryption
         self.facts_by_response, self.on_tool_output, self.is_compaction_due = {}, None, False
-        self.compaction_count = 0
+        self.compaction_count, self.max_rollback_items = 0, None
 
     async def get_response(self, system_instructions, input, *args, **kwargs):
         response_id = f"response-{len(self.facts_by_response)}"
@@ -56,6 +66,7 @@ class Chat(Model):
                 session,
                 client=SimpleNamespace(responses=self),
                 should_trigger_compaction=lambda context: self.is_compaction_due,
+                max_rollback_items=self.max_rollback_items,
             )
         return encrypt_session(session) if self.encryption == "outer" else session
 
@@ -79,6 +90,61 @@ def chat(request, client, namespace):
     return Chat(client, namespace, request.param)
 
 
+@pytest.fixture
+def plain_chat(client, namespace):
+    if not hasattr(_CompactionSnapshot, "input_is_current"):
+        pytest.skip("this version of the SDK does not pass the compaction mode to a session")
+    return Chat(client, namespace, "none")
+
+
+def compact_response(session, response_id):
+    asyncio.run(session.run_compaction({"force": True, "response_id": response_id}))
+
+
+@pytest.mark.parametrize("max_rollback_items", [None, 100])
+def test_compaction_of_a_response_keeps_the_later_turns(plain_chat, max_rollback_items):
+    plain_chat.max_rollback_items = max_rollback_items
+    plain_chat.run_turn(plain_chat.open_session(), "a")
+    response_id = plain_chat.run_turn(session := plain_chat.open_session(can_compact=True), "b")
+    plain_chat.run_turn(plain_chat.open_session(), "c")
+    compact_response(session, response_id)
+    assert plain_chat.read_history() == ["ab", "c"]
+
+
+@pytest.mark.parametrize("case", ["pop", "other object", "limit 0", "limit 1", "concurrent item"])
+def test_compaction_of_a_response_that_may_differ_from_the_items_is_refused(plain_chat, case):
+    chat, other = plain_chat, plain_chat.open_session()
+    chat.run_turn(session := chat.open_session(can_compact=True), "a")
+    if case == "concurrent item":
+        chat.on_tool_output = lambda: other.add_items([{"role": "user", "content": "fact-c"}])
+    settings = {"limit": int(case[-1])} if case.startswith("limit") else None
+    response_id = chat.run_turn(session, "b", run_config=RunConfig(session_settings=settings))
+    if case == "pop":
+        asyncio.run(other.pop_item())
+    if case == "other object":
+        session = chat.open_session(can_compact=True)
+    expected = asyncio.run(other.get_snapshot())
+    with pytest.raises(CompactionRefusedError, match="Omit response_id"):
+        compact_response(session, response_id)
+    assert asyncio.run(other.get_snapshot()) == expected
+    compact_response(session, None)
+    assert chat.read_history() == ["".join(list_facts(expected.items))]
+
+
+@pytest.mark.parametrize("first_compaction", ["automatic", "response", "input"])
+def test_compaction_of_a_response_follows_its_earlier_compaction(plain_chat, first_compaction):
+    chat = plain_chat
+    chat.run_turn(session := chat.open_session(can_compact=True), "a")
+    chat.is_compaction_due = first_compaction == "automatic"
+    response_id = chat.run_turn(session, "b")
+    if first_compaction != "automatic":
+        compact_response(session, response_id if first_compaction == "response" else None)
+    chat.run_turn(chat.open_session(), "c")
+    for expected_count in 2, 3:
+        compact_response(session, response_id)
+        assert (chat.read_history(), chat.compaction_count) == (["ab", "c"], expected_count)
+
+
 @pytest.mark.parametrize("is_forced", [False, True])
 @pytest.mark.parametrize("limit", [0, 3, 4])
 def test_manual_compaction_deletes_no_item_beyond_the_default_limit(chat, limit, is_forced):
@@ -90,6 +156,43 @@ def test_manual_compaction_deletes_no_item_beyond_the_default_limit(chat, limit,
     with pytest.raises(CompactionRefusedError, match="limit") if limit < 4 else nullcontext():
         asyncio.run(session.run_compaction({"force": is_forced}))
     assert chat.read_history() == (["a", "b"] if limit < 4 else ["ab"])
+
+
+def test_compaction_with_a_rollback_budget_respects_the_default_limit(chat):
+    chat.max_rollback_items = 100
+    session = chat.open_session(can_compact=True, session_settings={"limit": 2})
+    for fact in "ab":
+        chat.run_turn(session, fact)
+    with pytest.raises(CompactionRefusedError, match="limit"):
+        compact_response(session, None)
+    assert chat.read_history() == ["a", "b"]
+
+
+@pytest.mark.parametrize("limit", [1, 3, 4])
+def test_manual_compaction_respects_the_limit_of_an_outer_session(client, namespace, limit):
+    chat = Chat(client, namespace, "outer")
+    session = chat.open_session(can_compact=True)
+    session.session_settings = SessionSettings(limit=limit)
+    for fact in "ab":
+        chat.run_turn(session, fact)
+    with pytest.raises(CompactionRefusedError, match="limit") if limit < 4 else nullcontext():
+        compact_response(session, None)
+    assert chat.read_history() == (["a", "b"] if limit < 4 else ["ab"])
+
+
+def test_limited_read_of_another_task_refuses_no_compaction(chat):
+    async def compact_during_read():
+        compaction = asyncio.create_task(session.run_compaction({"force": True}))
+        while not compaction.done():
+            await plain.get_items(1)
+        await compaction
+
+    chat.run_turn(session := chat.open_session(can_compact=True), "a")
+    chat.run_turn(plain := session, "b")
+    while not isinstance(plain, TiermemSession):
+        plain = plain.underlying_session
+    asyncio.run(compact_during_read())
+    assert chat.read_history() == ["ab"]
 
 
 @pytest.mark.parametrize("change", ["none", "clear", "pop", "replacement"])
@@ -126,7 +229,8 @@ def test_compaction_passes_no_decoded_value_to_the_codec(chat):
     assert [item["encrypted_content"] for item in items] == ["fact-a fact-b"]
 
 
-def test_turns_that_the_summary_of_a_response_lacks_can_be_restored(chat):
+@pytest.mark.parametrize("chat", ["inner", "outer"], indirect=True)
+def test_encrypted_turns_that_the_summary_of_a_response_lacks_can_be_restored(chat):
     response_id = chat.run_turn(session := chat.open_session(can_compact=True), "a")
     chat.run_turn(chat.open_session(), "b")
     asyncio.run(session.run_compaction({"force": True, "response_id": response_id}))

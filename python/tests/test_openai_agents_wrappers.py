@@ -247,11 +247,20 @@ def test_compaction_item_of_a_model_is_stored_only_without_another_writer(
     assert (items[-1]["role"], ITEM in items) == ("assistant", change == "append")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-132: it equals a plain call")
 def test_conditional_replacement_stores_no_plaintext_in_an_empty_session(session: Any) -> None:
-    with suppress(InvalidArgumentError):
+    with pytest.raises(InvalidArgumentError, match="allow_plaintext"):
         asyncio.run(EncryptedSession("chat", session, "key").replace_items([SUMMARY], if_version=0))
     assert asyncio.run(session.get_items()) == []
+    asyncio.run(session.replace_items([SUMMARY], if_version=0, allow_plaintext=True))
+    assert asyncio.run(session.get_items()) == [SUMMARY]
+
+
+def test_replacement_after_a_concurrent_clear_is_a_conflict(session: Any) -> None:
+    asyncio.run(session.add_items([ITEM]))
+    snapshot = asyncio.run(session.get_snapshot())
+    asyncio.run(session.clear_session())
+    with pytest.raises(ConflictError):
+        asyncio.run(session.replace_items([SUMMARY], if_version=snapshot.version))
 
 
 def test_context_of_a_run_can_be_pickled(session: Any) -> None:

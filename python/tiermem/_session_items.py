@@ -68,6 +68,10 @@ class Tail:
         newest = self.objects[-1] if self.objects else None
         return compute_item_id(newest.version, newest.name) if newest else 0
 
+    def check_version(self, group: GroupBase, if_version: int | None) -> None:
+        if if_version not in (None, self.version):
+            raise ConflictError(f"{group!r} has version {self.version}, expected {if_version}")
+
 
 def compute_item_id(version: int, name: str) -> int:
     """Return a positive number that no other item of the session has, before or later."""

@@ -30,6 +30,7 @@ from ._session_items import (
     ITEM_RANGE,
     Tail,
     assign_names,
+    compute_item_id,
     create_marker,
     format_name,
     get_marker_start,
@@ -144,8 +145,7 @@ def replace_all(
     backoff = Backoff(group)
     while True:
         tail = yield from read_tail(group, None, metadata_only=True, touch=False)
-        if if_version not in (None, tail.version):
-            raise ConflictError(f"{group!r} has version {tail.version}, expected {if_version}")
+        tail.check_version(group, if_version)
         with suppress(ConflictError):
             return (yield from replace_suffix(group, tail, 0, values, ttl))
         yield from backoff.wait()
@@ -160,10 +160,11 @@ def replace_snapshot(
     *,
     keeps_appended_items: bool,
     is_expired: Callable[[Any], bool] | None,
-) -> Operation[bool]:
+) -> Operation[int | None]:
     """Replace a slice of `snapshot`, and remove the oldest items as long as `is_expired` holds.
 
-    Return false, and change nothing, if another writer has changed the items since `snapshot`.
+    Return the ID of the last of `values`; after a removal in several commits, no item has it.
+    Return `None`, and change nothing, if another writer has changed the items since `snapshot`.
     """
     backoff = Backoff(group)
     expected = [(stored.name, stored.version) for stored in snapshot.objects]
@@ -173,14 +174,15 @@ def replace_snapshot(
         actual = [(stored.name, stored.version) for stored in tail.objects]
         offset = 0 if snapshot.is_complete else len(actual) - len(expected)
         if actual[offset : offset + len(expected) if keeps_appended_items else None] != expected:
-            return False
+            return None
         start, end, expired_count = offset + replaced.start, offset + replaced.stop, 0
         while is_expired and expired_count < start and is_expired(tail.items[expired_count]):
             expired_count += 1
         with suppress(ConflictError):
             counts = {"moved_count": len(actual) - end, "expired_count": expired_count}
-            yield from replace_suffix(group, tail, start, values, ttl, **counts)
-            return True
+            version = yield from replace_suffix(group, tail, start, values, ttl, **counts)
+            first_index = tail.next_index + (start < end)  # The marker precedes `values`.
+            return compute_item_id(version, format_name(first_index + len(values) - 1))
         yield from backoff.wait()
 
 

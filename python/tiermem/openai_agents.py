@@ -8,11 +8,12 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import sys
 import uuid
 import weakref
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from contextvars import ContextVar
+from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any, NamedTuple, Protocol, TypeVar
 
@@ -44,7 +45,8 @@ _UNVERIFIED_TAIL_ID = 1
 """No item has it, so the SDK skips the compaction of a run with this ID, but after its snapshot."""
 
 _COMPACTION_SCOPE = ("tiermem",)
-_ENCRYPTION_MODULE = "agents.extensions.memory.encrypt_session"
+_HAS_INPUT_HOOK = hasattr(_CompactionSnapshot, "input_is_current")
+"""From version 0.32 on, the SDK calls that hook if it has summarized items, and not a response."""
 
 
 class CompactionRefusedError(TiermemError):
@@ -71,6 +73,23 @@ class SessionSnapshot(NamedTuple):
     version: int
 
 
+@dataclass
+class _SummaryInput:
+    """Only a manual compaction reads its input after its snapshot, in the same task."""
+
+    session_key: str
+    item_count: int
+    is_read: bool = False
+
+    def record_read(self, limit: int | None) -> None:
+        self.is_read = True
+        if limit is not None and limit >= 0:
+            self.item_count = min(self.item_count, limit)
+
+
+_summary_input: ContextVar[_SummaryInput | None] = ContextVar("summary_input", default=None)
+
+
 class TiermemSession(SessionABC):
     """The history of one conversation, in the group `group_prefix + session_id` of `namespace`.
 
@@ -82,6 +101,10 @@ class TiermemSession(SessionABC):
     """The index after the items that the latest run of a compaction session has read."""
     _has_codec_changed_run = False
     """Whether the codec has changed an item that this run has appended."""
+    _has_run_read_all = False
+    """Whether no limit has hidden an item from this run."""
+    _response_tail_id: int | None = None
+    """The ID of the newest item that the response of this run covers, if it covers all before."""
 
     def __init__(
         self,
@@ -112,6 +135,8 @@ class TiermemSession(SessionABC):
         """Return the newest `limit` items, oldest first. A negative `limit` returns all."""
         input_context = wrapper if wrapper and runs.is_input_read(wrapper, limit) else None
         limit = resolve_session_limit(limit, self.session_settings)
+        if (summary_input := _summary_input.get()) and summary_input.session_key == self._key:
+            summary_input.record_read(limit)
         # The runner needs the applied limit to drop a tool output whose call was cut off.
         if history_window := self._take_history_window():
             history_window.limit = limit
@@ -123,6 +148,7 @@ class TiermemSession(SessionABC):
         if run_tail:
             run_tail.row_id = tail.compute_id()
             self._run_start_index, self._has_codec_changed_run = tail.next_index, False
+            self._has_run_read_all = tail.is_complete and not (limit == 0 and tail.items)
         if input_context:
             runs.set_tail_id(input_context, self._key, tail.compute_id())
         return [] if limit == 0 else _decode_items(self._item_codec, tail.items)
@@ -143,7 +169,9 @@ class TiermemSession(SessionABC):
             if self._item_codec:
                 stored = [session_items.decode_value(value) for value in values]
                 self._has_codec_changed_run |= _decode_items(self._item_codec, stored) != items
+            self._response_tail_id = None
             run_tail.row_id = await self._run_mutation(append) or _UNVERIFIED_TAIL_ID
+            self._response_tail_id = run_tail.row_id if self._has_run_read_all else None
         elif wrapper:
             tail_id = runs.get_tail_id(wrapper, self._key)
             append = runs.append_run_items(self._group, items, values, tail_id)
@@ -167,9 +195,17 @@ class TiermemSession(SessionABC):
         return SessionSnapshot(_decode_items(self._item_codec, tail.items), tail.version)
 
     async def replace_items(
-        self, items: list[TResponseInputItem], *, if_version: int | None = None
+        self,
+        items: list[TResponseInputItem],
+        *,
+        if_version: int | None = None,
+        allow_plaintext: bool = False,
     ) -> int:
         """Replace all items atomically, and return the new version.
+
+        Args:
+            allow_plaintext: No `EncryptedSession` wraps this session, so it accepts unencrypted
+                `items` also if it is empty, or if its newest item is encrypted.
 
         Raises:
             ConflictError: The version of the session is not `if_version`. Nothing has changed.
@@ -177,12 +213,8 @@ class TiermemSession(SessionABC):
         """
         items, if_version = _check_items(items), check_optional_integer("if_version", if_version)
         values = _encode_items(self._item_codec, items)
-        if not all(map(_is_envelope, items)) and await self._may_be_encrypted(if_version):
-            raise InvalidArgumentError(
-                f"session {self._group.name!r} may belong to an EncryptedSession, which does not "
-                "encrypt the items of replace_items. Fill an empty session with add_items, pass "
-                "only encrypted items of get_snapshot, or encrypt with TiermemSession(codec=...)"
-            )
+        if not (allow_plaintext or all(map(_is_envelope, items))):
+            await self._check_plaintext_history(if_version)
         ttl = self._removed_item_ttl
         return await self._run_mutation(removals.replace_all(self._group, values, ttl, if_version))
 
@@ -249,33 +281,62 @@ class TiermemSession(SessionABC):
         def is_expired(value: Any) -> bool:
             return bool(prune_prefix and prune_prefix(_decode_items(self._item_codec, [value])[0]))
 
+        response_tail_id, summary_input = self._response_tail_id, _SummaryInput(self._key, end)
+        _summary_input.set(summary_input)
+        # An `EncryptedSession`, which passes `prune_prefix`, does not forward the hook.
+        is_input_summary = not _HAS_INPUT_HOOK or prune_prefix is not None
+
+        def record_input_summary(item_count: int) -> bool:
+            nonlocal is_input_summary
+            is_input_summary = True
+            return True
+
         async def replace_suffix(start: int, output: list[TResponseInputItem]) -> bool:
-            default_limit = resolve_session_limit(None, self.session_settings)
-            if is_manual and default_limit is not None and 0 <= default_limit < end:
+            is_response_summary = summary_input.is_read and not is_input_summary
+            item_ids = [
+                session_items.compute_item_id(s.version, s.name) for s in tail.objects[:end]
+            ]
+            if is_response_summary and response_tail_id not in item_ids:
                 raise CompactionRefusedError(
-                    f"the default limit {default_limit} has hidden some of the {end} items of "
-                    f"{self._group!r} from the compaction; use a TiermemSession without a limit"
+                    f"the response may lack or repeat items of {self._group!r}, because it is not "
+                    "that of the latest run of this session object, or a limit or another writer "
+                    "has affected that run. Omit response_id"
+                )
+            covered_count = (
+                item_ids.index(response_tail_id or 0) + 1 if is_response_summary else end
+            )
+            if summary_input.item_count < end:
+                raise CompactionRefusedError(
+                    f"the limit {summary_input.item_count} has hidden some of the {end} items of "
+                    f"{self._group!r} from the compaction; use sessions without a default limit"
                 )
             operation = removals.replace_snapshot(
                 self._group,
                 tail,
-                slice(start, end),
+                slice(start, covered_count),
                 _encode_items(self._item_codec, output),
                 self._removed_item_ttl,
                 keeps_appended_items=is_manual,
                 is_expired=is_expired if prune_prefix else None,
             )
-            if not (is_replaced := await self._run_mutation(operation)) and is_manual:
+            if (summary_id := await self._run_mutation(operation)) is None and is_manual:
                 raise ConflictError(
                     f"another writer has changed items of {self._group!r} during the compaction, "
                     "so it is not stored"
                 )
-            return is_replaced
+            if summary_id and not start and item_ids[:covered_count][-1:] == [response_tail_id]:
+                self._response_tail_id = summary_id
+            return summary_id is not None
 
         items = _decode_items(self._item_codec, tail.items[:end])
         # The SDK summarizes an incomplete snapshot from its items, and not from the response.
         is_complete = tail.is_complete and end == len(tail.items)
-        return _CompactionSnapshot(items, is_complete, replace_suffix, tail_id=tail.compute_id())
+        hooks: dict[str, Any] = (
+            {"input_is_current": record_input_summary} if _HAS_INPUT_HOOK else {}
+        )
+        return _CompactionSnapshot(
+            items, is_complete, replace_suffix, tail_id=tail.compute_id(), **hooks
+        )
 
     async def _read_tail(self, item_count: int | None) -> session_items.Tail:
         tail = await run_async(session_items.read_tail(self._group, item_count))
@@ -289,16 +350,20 @@ class TiermemSession(SessionABC):
             )
         return tail
 
-    async def _may_be_encrypted(self, if_version: int | None) -> bool:
-        """An `EncryptedSession` forwards unknown methods, so only the stored items reveal it."""
+    async def _check_plaintext_history(self, if_version: int | None) -> None:
+        """An `EncryptedSession` forwards unknown methods, so only a stored item rules it out."""
         tail = await run_async(session_items.read_tail(self._group, 1))
-        if not tail.items:
-            # With `if_version`, the caller replaces a snapshot that has no encrypted content.
-            return if_version is None and _ENCRYPTION_MODULE in sys.modules
+        tail.check_version(self._group, if_version)
+        items = tail.items
         # `replace_items` also replaces a history that the codec cannot decode.
         with suppress(Exception):
-            return any(map(_is_envelope, _decode_items(self._item_codec, tail.items)))
-        return any(map(_is_envelope, tail.items))
+            items = _decode_items(self._item_codec, items)
+        if all(map(_is_envelope, items)):
+            raise InvalidArgumentError(
+                f"session {self._group.name!r} is empty or encrypted, and an EncryptedSession does "
+                "not encrypt the items of replace_items. Pass allow_plaintext=True if none wraps "
+                "it. Otherwise call add_items, or encrypt with TiermemSession(codec=...)"
+            )
 
     async def _run_mutation(self, operation: Operation[_Result]) -> _Result:
         """Run the mutations of one session and event loop in turn, so that they do not conflict."""
