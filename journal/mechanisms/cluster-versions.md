@@ -13,6 +13,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | Signed tokens | The control command `RevokeSignedTokens`; `revocations` and `access_version` in the cluster map; a map delta with an empty access table in place of an unchanged one; the peer call `WriteWithSignedToken`; the service `SignedTokens`, and five numbers in `tiermem-forwarded-token` |
 | Watches | The service `Watcher` and `ReadRequest.if_changed_since`. Nothing is stored, so they need no `finalize`. |
 | Merged records | The shard command `MergeTracePayloads`. Its rows have the format of version 7. |
+| Declarations | `damage` in the reply to `PrepareDeclaration`, and the peer call `VerifySegment`. Version 7 ignores the field and refuses the call. Its marked segments then count as damaged, so they need no `finalize`. |
 | Sequence markers | One writer for each service; the peer calls `RequestMarkers`, `WriteMarkers` and `DiscardStalledPacks`; attempts that keep a stored pack through an outage |
 | Term queries | `TermQuery` and `accepts_condition` in `pipeline.proto`. Clients send them from version 8 on. Version 7 refuses the query, and answers the read without a condition after its own round. |
 

@@ -16,13 +16,14 @@ use tiermem_control::{
 };
 use tiermem_member::{Member, PreparedLoss};
 use tiermem_proto::api::DeclareLostRequest;
-use tiermem_proto::codec::Extension;
+use tiermem_proto::codec::{Extension, is_default};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::Instant;
 
 use super::attachment_reports::{AttachmentReport, check_attached_copies};
+use super::damage_reports::{self, DamageReport, SegmentLengths, verify_marked_segments};
 use super::heartbeat::send_heartbeat;
 use super::prepared_losses::commit_loss;
 use super::unknown_nodes::{
@@ -121,11 +122,18 @@ struct ReportExtension {
     attachments: AttachmentReport,
     /// Omits the empty sets.
     unapplied_members: BTreeMap<ShardId, BTreeSet<NodeId>>,
+    #[serde(skip_serializing_if = "is_default")]
+    damage: DamageReport,
 }
 
 impl PreparationReport {
-    /// Returns the replicas with their `unapplied_members`, and the attachments.
-    fn into_replicas(mut self) -> (BTreeMap<ShardId, ReplicaSummary>, AttachmentReport) {
+    /// Returns the replicas with their `unapplied_members` and without the damage that `valid_lengths`
+    /// disproves, and the attachments.
+    fn into_replicas(
+        mut self,
+        valid_lengths: &SegmentLengths,
+    ) -> (BTreeMap<ShardId, ReplicaSummary>, AttachmentReport) {
+        self.extension.0.damage.clear_intact_holders(&mut self.replicas, valid_lengths);
         for (id, members) in self.extension.0.unapplied_members {
             self.replicas.entry(id).or_default().unapplied_members = members;
         }
@@ -134,6 +142,7 @@ impl PreparationReport {
 }
 
 pub(super) fn register_calls(node: &Arc<Node>) {
+    damage_reports::register_calls(node);
     let (member, calls) = (&node.member, &node.member.calls);
     calls.register(member, |member, call: MergeDeclarations| async move {
         call.apply_to(&member).await
@@ -153,6 +162,7 @@ pub(super) fn register_calls(node: &Arc<Node>) {
         let mut requests = node.declarations.requests.lock();
         requests.retain(|id, (_, time)| *id != request_id && time.elapsed() < PENDING_TIMEOUT);
         let pending = requests.values().flat_map(|(nodes, _)| nodes).copied().collect();
+        let names_nodes = !nodes.is_empty();
         requests.insert(request_id, (nodes, Instant::now()));
         drop(requests);
         async move {
@@ -164,8 +174,13 @@ pub(super) fn register_calls(node: &Arc<Node>) {
             let attachments = AttachmentReport::collect(&node).await?;
             let members = replicas.iter().map(|(id, r)| (*id, r.unapplied_members.clone()));
             let unapplied_members = members.filter(|(_, members)| !members.is_empty()).collect();
+            let damage = if names_nodes {
+                DamageReport::collect(&node, &replicas).await?
+            } else {
+                DamageReport::default()
+            };
             let extension =
-                ReportExtension { unapplied_splits, attachments, unapplied_members }.into();
+                ReportExtension { unapplied_splits, attachments, unapplied_members, damage }.into();
             Ok(PreparationReport { map_version, lost, pending, replicas, extension })
         }
     });
@@ -268,6 +283,7 @@ async fn collect_first_reports(
     node: &Node,
     request: &PrepareDeclaration,
     reports: &mut ReplicaReports,
+    damage_reports: &mut BTreeMap<NodeId, DamageReport>,
 ) -> Result<(BTreeSet<NodeId>, Vec<UnappliedSplit>, Vec<AttachmentReport>)> {
     let (mut unapplied_splits, mut attachments) = (Vec::new(), Vec::new());
     let (mut asked, mut pending) = (request.nodes.clone(), BTreeSet::new());
@@ -290,6 +306,7 @@ async fn collect_first_reports(
             pending.extend(report.pending);
             unapplied_splits.extend(report.extension.0.unapplied_splits);
             attachments.push(report.extension.0.attachments);
+            damage_reports.insert(peer, report.extension.0.damage);
             for (id, replica) in report.replicas {
                 if let Some(range) = replica.range
                     && !node.member.get_map().is_split_dropped(
@@ -316,14 +333,20 @@ async fn execute_declaration(
     let &DeclareLostRequest { accept_data_loss, assume_no_other_quorum, .. } = command;
     let needs_listing = accept_data_loss || !assume_no_other_quorum;
     let listing = async { if needs_listing { fetch_node_names(node).await } else { None } };
-    let (listing, collected) =
-        futures::join!(listing, collect_first_reports(node, request, first_reports));
+    let mut damage_reports = BTreeMap::new();
+    let collected = collect_first_reports(node, request, first_reports, &mut damage_reports);
+    let (listing, collected) = futures::join!(listing, collected);
     let (mut lost, unapplied_splits, first_attachments) = collected?;
+    let valid_lengths = if accept_data_loss {
+        SegmentLengths::new()
+    } else {
+        verify_marked_segments(node, first_reports, &damage_reports, named).await
+    };
     // A later floor may be newer than all reports.
     let mut earlier_map = cluster.get_map_with_lost_nodes();
     let replies = call_peers(node, first_reports.keys(), request).await;
     let (reports, mut attachments): (ReplicaReports, BTreeMap<_, _>) = (replies.into_iter())
-        .map(|(peer, report)| (peer, report.into_replicas()))
+        .map(|(peer, report)| (peer, report.into_replicas(&valid_lengths)))
         .map(|(peer, (replicas, attachments))| ((peer, replicas), (peer, attachments)))
         .unzip();
     reach_failpoint(node.member.id, "Declaration.after_reports").await;

@@ -5,6 +5,7 @@ mod admin;
 mod attachment_reports;
 mod changes;
 mod control_leader;
+mod damage_reports;
 mod declarations;
 mod endpoints;
 mod foreign_directory;

@@ -233,7 +233,6 @@ async fn run_workload(
             "no progress after the faults: {counts:?}; the last move gave {move_result:?}"
         );
         move_result = workload.move_group(&client, 0, Tier::Archive).await;
-        tracing::info!(?move_result, ?counts, "TEMP");
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
     let has_copy = nemesis.drill.take().map(RestoreDrill::finish).transpose()?.is_some();

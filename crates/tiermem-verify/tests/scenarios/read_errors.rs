@@ -9,6 +9,7 @@ use tiermem_verify::simulation::ClusterOptions;
 
 use crate::attached_commits::run_attached_script;
 use crate::fixture::{Scenario, run_script_once, sleep_seconds, wait_until};
+use crate::membership::declare_lost;
 
 impl Scenario {
     fn find_holder(&self, location: Location) -> Result<usize> {
@@ -217,5 +218,61 @@ fn restart_does_not_delay_the_scrub_of_segments() -> Result<()> {
             "verified_bytes={verified_bytes}, expected={expected}"
         );
         Ok(())
+    })
+}
+
+/// QUORUM-100
+#[test]
+fn machine_is_declared_lost_after_transient_read_errors() -> Result<()> {
+    check_declaration_after_read_errors(false)
+}
+
+#[test]
+fn declaration_is_refused_while_marked_copies_are_unreadable() -> Result<()> {
+    check_declaration_after_read_errors(true)
+}
+
+/// Has all copies of a turn marked as damaged, and destroys one holder during a power loss of the cluster.
+fn check_declaration_after_read_errors(has_bad_sectors: bool) -> Result<()> {
+    let mut options = ClusterOptions::new(0).without_inline_commits();
+    options.config.dram.capacity = bytesize::ByteSize(0);
+    run_script_once(options, async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.write_turn(0).await?;
+        let holders = Vec::from_iter(scenario.list_holders(0));
+        cluster.fail_segment_reads(Duration::from_secs(60));
+        ensure!(scenario.read(0).await.is_err(), "an unreadable payload was read");
+        sleep_seconds(1).await;
+        for machine in cluster.list_machines() {
+            scenario
+                .get_service(machine.index)?
+                .get_node()?
+                .member
+                .environment
+                .index
+                .flush()
+                .await?;
+        }
+        cluster.power_off_all();
+        cluster.destroy(holders[0]);
+        sleep_seconds(60).await;
+        cluster.heal();
+        sleep_seconds(20).await;
+        if has_bad_sectors {
+            for location in scenario.list_locations(0) {
+                for holder in &holders[1..] {
+                    cluster.get_machine(*holder).get_storage().disk.add_bad_block(location);
+                }
+            }
+            let result = declare_lost(scenario, holders[1], &holders[..1], false).await;
+            let error = result.err().context("the last readable copy was declared lost")?;
+            ensure!(error.to_string().contains("on 3 lost or damaged nodes"), "error: {error}");
+            for holder in &holders[1..] {
+                cluster.get_machine(*holder).get_storage().disk.clear_bad_blocks();
+            }
+        }
+        declare_lost(scenario, holders[1], &holders[..1], false).await?;
+        cluster.add_machine();
+        scenario.read(0).await.map(drop)
     })
 }
