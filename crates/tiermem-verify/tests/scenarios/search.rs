@@ -197,6 +197,9 @@ fn page_of_an_object_that_is_deleted_during_its_write_is_refused_and_erased() ->
         sleep_seconds(30).await;
         ensure!(!poll_erasure(scenario).await.is_empty(), "the erasure has not waited");
         drop(hit);
+        // The writer builds the page again after 2 s.
+        sleep_seconds(1).await;
+        ensure!(count_pages(scenario) == 0, "the shard has accepted the page");
         wait_for_erasure(scenario).await?;
         let kinds = find_bytes(scenario, b"secret99x").await?;
         ensure!(kinds.is_empty(), "the page remains in {kinds:?}");
