@@ -30,7 +30,8 @@ makes the leader run its usual round, whose report confirms the condition too. T
 A replica instance is random for each replica object, so it implies the boot. The plan had named boot IDs, which all shards of a node share.
 
 **The data leaves before the confirmation.** A client can skip that, and then sees what a deposed leader had applied in its own term, until that leader misses its voters for 0.35 s of its ticks.
-That is nothing that the same node could not have served with a round, so a revoked token gains nothing that [ACCESS-5](../bugs/access-5-revocation-behind-partition.md) does not allow.
+A round would refuse that read, so a revoked token [can get older data](../bugs/tester-8-one-round-trip-reads.md#revoked-tokens-and-deleted-tenants) from a cut-off leader that has been paused. It gets nothing that was committed
+after its revocation, and [ACCESS-5](../bugs/access-5-revocation-behind-partition.md) allows an unreached node to accept it.
 The plan had missed the opposite case, a token that is *newer* than the state: a deposed leader that learns the map with a new tenant would have given it the data of its deleted namesake.
 
 **Version 7** ignores `accepts_condition`, runs its round, and sends no condition, which is right. It refuses a `TermQuery` as a request without a call. Clients ask only at version 8.
