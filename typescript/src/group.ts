@@ -59,7 +59,8 @@ export class Group {
    * Yields each committed record of a trace once and in order, from the oldest one or after
    * `cursor`, and waits for more. The trace need not exist yet. It is not a touch. It throws a
    * `ConflictError` if the trace was deleted, replaced or trimmed past the position, or if the
-   * cluster was restored or has accepted a loss.
+   * cluster was restored or has accepted a loss. After an `UnavailableError`, the iteration can
+   * continue without a gap.
    */
   follow(
     name: string,

@@ -43,14 +43,21 @@ export function follow(
   const { cursor, signal } = checkFollowOptions("options", options);
   const follower = checkOutcome(client.follow(address, checkString("name", name), cursor));
   const closeFollower = () => follower.close();
-  const records = (async function* () {
-    signal?.addEventListener("abort", closeFollower);
+  // It yields the error of a page, because a generator that has thrown cannot continue.
+  const results = (async function* () {
     try {
-      signal?.throwIfAborted();
       while (true) {
-        const page = await awaitCall(follower.receivePage());
+        signal?.throwIfAborted();
+        signal?.addEventListener("abort", closeFollower);
+        const page = await awaitCall(follower.receivePage()).catch((error: Error) => error);
         signal?.throwIfAborted();
         if (!page) return;
+        if (page instanceof Error) {
+          // A `for await` loop that ends with the error does not call `return`.
+          signal?.removeEventListener("abort", closeFollower);
+          yield page;
+          continue;
+        }
         let [offset, start] = [page.firstOffset, 0];
         for (const size of page.recordSizes) {
           if (!Number.isSafeInteger(offset + 1)) throw createOffsetError(name);
@@ -66,12 +73,18 @@ export function follow(
     }
   })();
   // A generator queues `return` behind a pending `next`, which may wait for ever.
-  const endIteration = records.return.bind(records);
-  records.return = (value) => {
+  const endIteration = results.return.bind(results);
+  results.return = (value) => {
     closeFollower();
     return endIteration(value);
   };
-  return records;
+  const receiveResult = results.next.bind(results);
+  results.next = async () => {
+    const result = await receiveResult();
+    if (result.value instanceof Error) throw result.value;
+    return result;
+  };
+  return results as AsyncGenerator<types.TraceRecord, void>;
 }
 
 export async function waitForChange(

@@ -1,3 +1,4 @@
+import { getEventListeners } from "node:events";
 import { expect, test } from "vitest";
 import {
   Client,
@@ -5,7 +6,9 @@ import {
   InvalidArgumentError,
   LimitExceededError,
   PermissionDeniedError,
+  UnavailableError,
 } from "../src/index.js";
+import { startCluster } from "./cluster.js";
 import { createClient, createNamespace, createRange } from "./support.js";
 
 const client = createClient();
@@ -35,6 +38,41 @@ test("a follower receives what an appender sends, and resumes at a cursor", asyn
   expect((await follower.next()).value).toEqual(records[2499]);
   await group.delete();
   await expect(follower.next()).rejects.toThrow(ConflictError);
+});
+
+test("a follower continues after an error", async () => {
+  const cluster = await startCluster();
+  try {
+    const writer = new Client(cluster.endpoints, { timeoutMs: 60_000 }).group("n", "g");
+    await writer.commit({ appends: { output: ["first"] } });
+    const controller = new AbortController();
+    const group = new Client(cluster.endpoints, { timeoutMs: 1000 }).group("n", "g");
+    const follower = group.follow("output", { signal: controller.signal });
+    const receiveRecord = async (): Promise<string> => {
+      try {
+        return String((await follower.next()).value?.data);
+      } catch (error) {
+        if (!(error instanceof UnavailableError)) throw error;
+        return await receiveRecord();
+      }
+    };
+    expect(await receiveRecord()).toBe("first");
+    cluster.signalNodes("SIGSTOP");
+    await expect(follower.next()).rejects.toThrow(UnavailableError);
+    expect(getEventListeners(controller.signal, "abort")).toEqual([]);
+    cluster.signalNodes("SIGCONT");
+    await writer.commit({ appends: { output: ["second"] } });
+    expect(await receiveRecord()).toBe("second");
+
+    await writer.delete();
+    await expect(receiveRecord()).rejects.toThrow(ConflictError);
+    await expect(receiveRecord()).rejects.toThrow(ConflictError);
+    controller.abort("stop");
+    await expect(follower.next()).rejects.toBe("stop");
+  } finally {
+    cluster.signalNodes("SIGCONT");
+    await cluster.stop();
+  }
 });
 
 test("a signal or a return ends a wait", async () => {
