@@ -10,7 +10,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | Search pages | Index pages of format 5, which have all digits of an integer beyond 64 bits. At version 7, this build stores format 4. |
 | Removed rows of pages | `removals` of a row of `SearchPages`; `removed_row_count` and `erasable_removal_count` of a group; the shard command `ReplaceSearchPages`; the peer call `EraseRemovedRows`. At version 7, a removal drops its page. |
 | TTLs of objects | The field 9 of a tagged commit, the field 4 of a put, the operation `SetTtl` and the shard command `ExpireObjects`; the TTL in an object row, `has_deferred_ttls` and `commit_version` of a group, and `object_expiry_cursor` of the shard row; the entries of objects in the table 16, and the table `ObjectExpiryTimes`; the garbage kinds `DeferredTtls` and `FutureObjectTtls` |
-| Signed tokens | The control command `RevokeSignedTokens`; `revocations` and `access_version` in the cluster map; a map delta with an empty access table in place of an unchanged one; the peer call `WriteWithSignedToken`; the service `SignedTokens`, and five numbers in `tiermem-forwarded-token` |
+| Signed tokens | The control command `RevokeSignedTokens`; `revocations`, `min_token_generation` and `access_version` in the cluster map; a map delta with an empty access table in place of an unchanged one; the peer call `WriteWithSignedToken`; the service `SignedTokens`, and five numbers in `tiermem-forwarded-token` |
 | Watches | The service `Watcher` and `ReadRequest.if_changed_since`. Nothing is stored, so they need no `finalize`. |
 | Merged records | The shard command `MergeTracePayloads`. Its rows have the format of version 7. |
 | Declarations | `damage` in the reply to `PrepareDeclaration`, and the peer call `VerifySegment`. Version 7 ignores the field and refuses the call. Its marked segments then count as damaged, so they need no `finalize`. |

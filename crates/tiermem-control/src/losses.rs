@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{
     AcceptedLoss, CommitFloor, CommitFloors, Error, KeyRange, LogPosition, Membership, NodeId,
     ShardId, VOTER_COUNT,
@@ -368,6 +369,9 @@ impl ClusterMap {
         }
         self.extension.resume_term = term;
         self.version += RESUME_STEP;
+        if self.extension.cluster_version.supports(Feature::SIGNED_TOKENS) {
+            self.extension.min_token_generation = self.version;
+        }
         self.record_first_version();
     }
 }

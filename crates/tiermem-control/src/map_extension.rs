@@ -56,6 +56,10 @@ pub struct MapExtension {
     /// The revocations of signed tokens.
     #[serde(skip_serializing_if = "crate::Revocations::is_empty")]
     pub revocations: crate::Revocations,
+    /// The least valid generation of all signed tokens: the map version after the latest accepted loss
+    /// of the control group, which may have dropped revocations. It is 0 before cluster version 8.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub min_token_generation: u64,
     /// The map version in which the access table last changed; 0 before cluster version 8.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub access_version: u64,

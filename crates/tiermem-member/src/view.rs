@@ -362,7 +362,8 @@ impl ClusterView {
             let ClusterRecord { map: previous, map_log, .. } = &mut *record;
             let delta_rows = map_log.append_map(previous, &map);
             let has_access_changed = previous.access != map.access
-                || previous.extension.revocations != map.extension.revocations;
+                || previous.extension.revocations != map.extension.revocations
+                || previous.extension.min_token_generation != map.extension.min_token_generation;
             record.replace_map(Arc::new(map));
             if has_access_changed {
                 self.access_change_signal.notify_waiters();

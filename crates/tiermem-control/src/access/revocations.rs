@@ -161,7 +161,8 @@ impl ClusterMap {
         self.access.check_token(Some(stored_id).filter(|id| *id != 0 || grant.is_none()))?;
         let is_revoked = |grant: Grant| {
             let deletion_version = self.find_deletion_version_by_key(grant.tenant_key);
-            self.extension.revocations.covers(&grant)
+            grant.generation < self.extension.min_token_generation
+                || self.extension.revocations.covers(&grant)
                 || deletion_version.is_some_and(|version| grant.generation < version)
         };
         match grant.is_some_and(is_revoked) {
@@ -176,7 +177,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use tiermem_proto::codec::version::ClusterVersion;
-    use tiermem_proto::{BootId, codec};
+    use tiermem_proto::{AcceptedLoss, BootId, CommitFloor, ShardId, codec};
 
     use super::*;
     use crate::{AccessCommand, Command, Founder, NodeInfo, TokenRecord};
@@ -189,6 +190,39 @@ mod tests {
 
     fn create_grant(tenant_key: u64, namespace_key: u64, generation: u64) -> Grant {
         Grant { generation, tenant_key, namespace_keys: [0, namespace_key] }
+    }
+
+    fn create_map() -> ClusterMap {
+        let founders = Vec::from_iter((1..=5).map(|number| Founder {
+            info: NodeInfo { name: number.to_string(), ..NodeInfo::default() },
+            boot: BootId::default(),
+        }));
+        let mut map = ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap();
+        map.apply(Command::ActivateVersion(ClusterVersion::V8)).unwrap();
+        map
+    }
+
+    #[test]
+    fn accepted_loss_of_the_control_group_ends_earlier_tokens() {
+        let previous = create_map();
+        let (mut map, mut newest) = (previous.clone(), previous.clone());
+        let loss = AcceptedLoss {
+            position: Default::default(),
+            term: 9,
+            survivors: Default::default(),
+            lost_names: Default::default(),
+            claim_ids: Default::default(),
+        };
+        let floor = CommitFloor { losses: vec![loss], ..Default::default() };
+        newest.extension.commit_floors.0.insert(ShardId::CONTROL, floor);
+        map.apply(Command::Resume(Box::new(newest))).unwrap();
+        let adopted = previous.apply_delta(map.extract_delta(previous.version).unwrap()).unwrap();
+        // The second generation is that of a map which only the lost nodes had.
+        let accepted = [previous.version, previous.version + 100, map.version].map(|generation| {
+            let grant = Some(create_grant(1, 7, generation));
+            adopted.check_token(Some(TokenId { stored_id: 0, grant })).is_ok()
+        });
+        assert_eq!(accepted, [false, false, true]);
     }
 
     #[test]
@@ -226,12 +260,7 @@ mod tests {
 
     #[test]
     fn delta_has_only_the_changed_entries_and_no_unchanged_token() {
-        let founders = Vec::from_iter((1..=5).map(|number| Founder {
-            info: NodeInfo { name: number.to_string(), ..NodeInfo::default() },
-            boot: BootId::default(),
-        }));
-        let mut map = ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap();
-        map.apply(Command::ActivateVersion(ClusterVersion::V8)).unwrap();
+        let mut map = create_map();
         let mut history = vec![map.clone()];
         for index in 1..=200 {
             let command = match index % 2 {
