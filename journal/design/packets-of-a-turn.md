@@ -64,8 +64,8 @@ The detection of slow nodes is unchanged, so they pass their shards on as often 
 
 - The handshake shows whether the caller decodes messages, so nodes of version 7 get them as before.
 - Only a message that has passed the checks of its sender selects a path. A copy of the cluster cannot attract the responses.
-- Votes use the connections of their senders, and so do all responses while the latest attempt to connect to the leader has failed. A leader whose peer port
-  becomes blocked thus still loses its role, but only at the next call of its followers. They read its clock every 10 s.
+- Votes use the connections of their senders, and so do all responses while the latest attempt to connect to the leader has failed. That alone left a leader with blocked ports
+  its role for 4 s, so the responses to periodic heartbeats now use those connections too. The figures above precede that; [NETWORK-13](../bugs/network-13-leader-that-accepts-no-connection.md) has its cost.
 
 ## Not built
 

@@ -114,8 +114,9 @@ calls, so bulk data does not queue in front of a heartbeat. A leader has about 2
 each follower. A connection holds at most 64 MiB of unanswered requests and 64 MiB of payload responses, and
 drops those whose caller has left.
 
-A frame with only responses to appends and heartbeats returns over the connection of the latest request. It takes the sender's own
-connection if the leader supports only version 7, or if the latest attempt to connect to the leader has failed.
+A frame with only responses to appends, or those of the connection task to read rounds, returns over the connection of the latest request. It takes the sender's own
+connection if the leader supports only version 7, or if the latest attempt to connect to the leader has failed. All other heartbeat responses take it too,
+so a leader that accepts no connection loses its quorum (NETWORK-13).
 
 A follower is sent a heartbeat after 100 ms without a heartbeat or an append, and in the next tick if an append is unacknowledged.
 Appends count only while all members replicate normally, and for at most 500 ms.

@@ -71,9 +71,9 @@ impl Envelope {
         self.has_kind(MessageKind::AppendResponse)
     }
 
-    /// Whether the message answers a heartbeat.
-    pub fn is_heartbeat_response(&self) -> bool {
-        self.has_kind(MessageKind::HeartbeatResponse)
+    /// Whether the message is a result of [`TermState::answer_heartbeat`](crate::TermState::answer_heartbeat).
+    pub fn is_term_state_response(&self) -> bool {
+        matches!(&self.body, Body::Raft(m) if m.kind == MessageKind::HeartbeatResponse && m.index > 0)
     }
 
     /// The index of the last entry that the message carries, if it has any.
@@ -164,7 +164,7 @@ pub(crate) struct RaftMessage {
     pub kind: MessageKind,
     pub term: u64,
     pub log_term: u64,
-    /// In a heartbeat, the read round that it starts, or 0.
+    /// In a heartbeat, the read round that it starts, or 0. In its response, 1 if a `TermState` has answered.
     pub index: u64,
     pub commit: u64,
     pub commit_term: u64,

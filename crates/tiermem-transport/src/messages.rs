@@ -155,13 +155,14 @@ impl RaftBatch {
         parts.map(move |messages| Self { messages, ..self.clone() })
     }
 
-    /// The lane of the requests that a frame answers, if it has only responses to a leader. Votes use the
-    /// connections of their senders, so a node to which no peer can connect wins no election.
+    /// The lane of the requests that a frame answers, if it has only responses to appends and read rounds.
+    /// Votes and the responses to periodic heartbeats use the connections of their senders, so a node to
+    /// which no peer can connect neither wins nor keeps a leadership.
     pub(crate) fn find_request_lane(&self) -> Option<Lane> {
         self.messages.iter().try_fold(Lane::Control, |lane, (_, envelope)| {
             match envelope.is_append_response() {
                 true => Some(Lane::Raft),
-                false => envelope.is_heartbeat_response().then_some(lane),
+                false => envelope.is_term_state_response().then_some(lane),
             }
         })
     }

@@ -69,7 +69,7 @@ impl TermState {
             replicated_index: 0,
             body: Body::Raft(RaftMessage {
                 kind: MessageKind::HeartbeatResponse,
-                index: 0,
+                index: 1,
                 commit: 0,
                 ..heartbeat.clone()
             }),

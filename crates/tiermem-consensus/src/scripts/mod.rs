@@ -154,9 +154,14 @@ fn term_state_answers_only_the_read_rounds_of_its_leader() {
     assert_eq!(get_state(&mut group, other).answer_heartbeat(leader, heartbeat), None);
     for ((node, heartbeat), expected) in heartbeats.iter().zip([vec![], vec![read_id]]) {
         let response = get_state(&mut group, *node).answer_heartbeat(leader, heartbeat).unwrap();
+        assert!(response.is_term_state_response());
         group.get_replica(leader).receive(*node, response);
         assert_eq!(group.get_replica(leader).poll().unwrap().completed_reads, expected);
     }
+    // NETWORK-13: only such a response may use the connection of the leader.
+    group.get_replica(follower).receive(leader, heartbeat.clone());
+    let (_, response) = group.get_replica(follower).poll().unwrap().messages.remove(0);
+    assert!(!response.is_term_state_response() && !response.is_append_response());
     assert!(group.get_replica(follower).has_current_contact());
     group.get_replica(follower).tick(&[], &|_| 0);
     assert!(!group.get_replica(follower).has_current_contact());
