@@ -41,6 +41,8 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
 struct Suffix {
     trace: TraceAddress,
     old_id: PayloadId,
+    /// The version of its slot, which each replacement keeps.
+    version: u64,
     payload: Payload,
     uncompressed_size: Option<u32>,
 }
@@ -142,7 +144,7 @@ impl PackEraser {
         let (id, checksum) = (self.engine.store.allocate_payload_id(), compute_checksum(&data));
         let mut payload = Payload { id, checksum, data };
         let uncompressed_size = self.engine.store.compress_payloads(vec![&mut payload]).await?[0];
-        Ok(Suffix { trace, old_id, payload, uncompressed_size })
+        Ok(Suffix { trace, old_id, version: old.slot.version, payload, uncompressed_size })
     }
 
     async fn store_suffixes(&self, suffixes: &[Suffix]) -> Result<()> {
@@ -175,11 +177,12 @@ impl PackEraser {
 
         let (rows, dram, mut result) =
             (self.engine.shard.take_snapshot().rows, &self.engine.store.dram, Ok(()));
-        for Suffix { trace, old_id, payload, .. } in suffixes {
+        for Suffix { trace, old_id, version, payload, .. } in suffixes {
             // A later trim may leave trimmed records again, which this call need not remove. The
-            // replacement of an interrupted call may have earlier ones.
+            // replacement of an interrupted call may have earlier ones, unlike a merged payload of a later version.
             let has_earlier_records = |(_, new): &(_, TrimmedPayload)| {
-                new.record.id == *old_id || new.is_replacement() && new.record.id != payload.id
+                let replaces_old = new.is_replacement() && new.slot.version == *version;
+                new.record.id == *old_id || replaces_old && new.record.id != payload.id
             };
             let remaining = self.find_trimmed_payloads(&rows, std::slice::from_ref(trace))?;
             if remaining.iter().any(has_earlier_records) {
