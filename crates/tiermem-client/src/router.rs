@@ -39,6 +39,8 @@ const FORWARDING_DELAY: Duration = Duration::from_millis(700);
 const MAX_PROBED_SEED_COUNT: usize = 16;
 /// Of more seeds, this many are probed in one `PROBE_INTERVAL`, because each may answer with a large map.
 const SEED_SAMPLE_LENGTH: usize = 3;
+/// The same for the other nodes, while no replica of a target is reachable.
+const NODE_SAMPLE_LENGTH: usize = 4;
 
 /// The destination of one attempt.
 #[derive(Clone)]
@@ -373,8 +375,10 @@ impl Router {
         }
         if !has_reachable_replica {
             let (seeds, others) = state.peers.split_at(self.seed_count);
-            let sample = rotate(others, rand::random::<u32>() as usize).take(4);
+            // Each finished probe leads here again, so the samples may change only with the time.
             let round = self.creation_time.elapsed().div_duration_f64(PROBE_INTERVAL) as usize;
+            let sample_length = if matches!(target, Target::Seed) { 0 } else { NODE_SAMPLE_LENGTH };
+            let sample = rotate(others, round * NODE_SAMPLE_LENGTH).take(sample_length);
             let seeds = match seeds.len() > MAX_PROBED_SEED_COUNT {
                 true => rotate(seeds, self.seed_offset + round * SEED_SAMPLE_LENGTH)
                     .take(SEED_SAMPLE_LENGTH),
@@ -470,5 +474,29 @@ mod tests {
         let reporter = router.state.read().peers[router.seed_offset].clone();
         router.merge_routing(&reporter, &routing);
         assert_eq!(list_probed_endpoints(), [seed, endpoints[7].clone()]);
+    }
+
+    /// CLIENT-42. The test never yields, so no probe runs.
+    #[tokio::test(start_paused = true)]
+    async fn unreachable_target_causes_a_bounded_number_of_probes_in_a_large_cluster() {
+        for (target, expected_count) in [(Target::Seed, 1), (Target::Shard(1), 5)] {
+            let channels = ChannelFactory::new(&Default::default());
+            let router = Arc::new(Router::new("127.0.0.1:1", true, channels).unwrap());
+            let nodes = (1..=300).map(|node_id| routing::Node {
+                node_id,
+                endpoint: format!("127.0.0.1:{node_id}"),
+                ..Default::default()
+            });
+            let shard = routing::Shard { shard_id: 1, replica_ids: vec![1], ..Default::default() };
+            let routing =
+                Routing { nodes: nodes.collect(), shards: vec![shard], ..Default::default() };
+            let seed = router.state.read().peers[0].clone();
+            router.merge_routing(&seed, &routing);
+            (0..100).for_each(|_| router.probe_target(target, PROBE_INTERVAL));
+            let state = router.state.read();
+            assert_eq!(state.peers.len(), 300);
+            let probed_count = state.peers.iter().filter(|peer| peer.has_recent_probe()).count();
+            assert_eq!(probed_count, expected_count);
+        }
     }
 }
