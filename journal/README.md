@@ -234,6 +234,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The main job on 300 machines](design/full-size.md)
 - [The time of a build and of CI](design/build-time.md)
 - [The redesigned archive path on 60 machines](design/sixty-machines.md)
+- [The cooling wave on 300 machines](design/cooling-on-300-machines.md)
 - [Month-old reads of 1 MiB on separate machines](design/large-reads.md)
 
 ## Reviews of the code and the documents
