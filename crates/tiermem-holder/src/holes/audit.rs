@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tiermem_control::RESUME_STEP;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{FileId, GroupKey, Result, SegmentId, ShardId};
 use tiermem_replica::Shard;
@@ -40,6 +41,11 @@ pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
     store.member.calls.register(store, |store, call: ReportFreedCopy| async move {
         let shard = store.replicas.get_led_shard(call.shard)?;
         let rows = shard.take_owning_snapshot(call.group.as_bytes()).await?.rows;
+        // Each retry of a read or a repair repeats the report, which must not add a log entry.
+        let file = store.member.check_index(query::get_file(&rows, FileId::Segment(call.segment)))?;
+        if file.is_some_and(|file| file.is_damaged) {
+            return Ok(());
+        }
         let references = References::collect(&store, &rows, call.segment, [&call.group].into()).await?;
         let is_referenced = call.extents.iter().any(|extent| references.overlaps(extent));
         if is_referenced && !is_planted(Bug::UncheckedHoleReferences) || is_planted(Bug::HoleAsDamage) {
@@ -75,17 +81,23 @@ pub(crate) async fn has_referenced_hole(
 ) -> Result<bool> {
     let has_holes =
         store.segments.find_segment(segment).is_some_and(|summary| summary.hole_bytes > 0);
-    if !has_holes || is_planted(Bug::UncheckedHoleReferences) {
+    // A copy of the file may have allocated zeros in place of its holes, which only its record shows.
+    let has_accepted_loss =
+        shards.iter().any(|shard| shard.take_snapshot().applied.term >= RESUME_STEP);
+    if !(has_holes || has_accepted_loss) || is_planted(Bug::UncheckedHoleReferences) {
         return Ok(false);
     }
     let directory = match store.segments.read_hole_directory(segment, Priority::Repair).await {
         Ok(Some(directory)) => directory,
         Err(StorageError::NotFound(_)) => return Ok(false),
-        // Without its directory and its record, no copy in the segment is known to exist.
-        Ok(None) | Err(StorageError::Unreadable(_)) => return Ok(true),
+        // Without its directory and its record, no copy in a segment with holes is known to exist.
+        Ok(None) | Err(StorageError::Unreadable(_)) => return Ok(has_holes),
         Err(error) => return Err(error.into()),
     };
     let freed = Vec::from_iter(directory.entries.iter().filter(|e| directory.is_freed(&e.extent)));
+    if freed.is_empty() {
+        return Ok(false);
+    }
     for shard in shards {
         // It follows the read of the record. Before its `Rejoin`, a replica may be older than a hole.
         let snapshot = shard.take_snapshot();

@@ -1,5 +1,6 @@
 //! Holes in segments: what they free, and a planted bug for each condition of the hole rule.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tiermem_proto::{DEFAULT_TENANT, GroupKey, Location, SegmentId, ShardId, Tier
 use tiermem_shard::{
     Command, GroupRelocation, LocationChange, Outcome, PayloadRecord, Relocate, Slot, query,
 };
-use tiermem_storage::disk::Disk;
+use tiermem_storage::disk::{Disk, Durability};
 use tiermem_storage::scheduler::Priority;
 use tiermem_verify::simulation::ClusterOptions;
 use tokio::time::sleep;
@@ -390,44 +391,113 @@ fn late_read_of_a_freed_copy_neither_fails_nor_repairs_its_neighbors() -> Result
     })
 }
 
-/// The survivors are a holder with an older disk, and one with its holes but an older log and index.
+/// Accepts a loss that restores the references to the freed copies of group 0. Two holders survive, with an
+/// older log and index. Those at `punched_indexes` keep their holes, and any other has an older disk.
+/// With `allocates_holes`, zeros replace those holes, as in a copy that does not keep files sparse.
+async fn restore_references_to_holes(
+    scenario: &Scenario,
+    punched_indexes: &[usize],
+    allocates_holes: bool,
+) -> Result<()> {
+    let cluster = &scenario.cluster;
+    scenario.write_neighbors(BLOB).await?;
+    let holders = Vec::from_iter(scenario.list_holders(0));
+    let mut images = [0, 1].map(|index| cluster.capture_image(holders[index]));
+    scenario.free_group(0).await?;
+    for &index in punched_indexes {
+        let disk = cluster.get_machine(holders[index]).get_storage().disk;
+        let lengths = BTreeMap::from_iter(disk.list_files().await?);
+        for (name, _) in disk.list_sparse_files().await? {
+            if allocates_holes {
+                let data = disk.read(name, 0, lengths[&name] as usize).await?;
+                let data = bytes::Bytes::copy_from_slice(&data);
+                disk.write(name, 0, vec![data], Durability::Deferred).await?;
+            }
+            disk.sync_file(name).await?;
+        }
+        let is_allocated = disk.list_sparse_files().await?.is_empty();
+        ensure!(is_allocated == allocates_holes, "is_allocated={is_allocated}");
+        images[index].disk = disk;
+    }
+    cluster.accept_payload_loss();
+    let lost = Vec::from_iter((0..5).filter(|machine| !holders[..2].contains(machine)));
+    lost.iter().for_each(|machine| cluster.destroy(*machine));
+    for (holder, image) in holders.iter().zip(&images) {
+        cluster.restore_image(*holder, image);
+        cluster.get_machine(*holder).reset_directory_identity();
+    }
+    cluster.heal();
+    sleep_seconds(3).await;
+    let names = lost.iter().map(|machine| cluster.get_machine(*machine).name()).collect();
+    let request = api::DeclareLostRequest { names, accept_data_loss: true, ..Default::default() };
+    scenario.get_service(holders[0])?.declare_lost(&request).await?;
+    (0..3).for_each(|_| drop(cluster.add_machine()));
+    Ok(())
+}
+
+async fn check_repair_of_hole(
+    scenario: &Scenario,
+    punched_index: usize,
+    allocates_holes: bool,
+) -> Result<()> {
+    restore_references_to_holes(scenario, &[punched_index], allocates_holes).await?;
+    scenario.wait_until_healthy().await?;
+    let copies = scenario.list_locations(0);
+    ensure!(
+        copies.len() == 3 && copies.iter().all(|copy| scenario.has_copy(*copy)),
+        "copies={copies:?}"
+    );
+    // `has_copy` does not tell allocated zeros from data.
+    let (group, payload) = (scenario.get_group_key(0), scenario.get_file_payload(0)?.1);
+    let node = scenario.get_node(scenario.find_leader()?)?;
+    for copy in copies {
+        let payload = PayloadRecord { locations: vec![copy], ..payload.clone() };
+        let results = node.store.fetch_payloads(&[(&group, &payload)], Priority::Foreground).await;
+        ensure!(results[0].is_ok(), "copy={copy:?} is unreadable");
+    }
+    Ok(())
+}
+
 #[test]
 fn reference_to_a_hole_after_an_accepted_loss_is_repaired() -> Result<()> {
     check_run(Bug::UncheckedHoleReferences, "not healthy", || {
+        run_hole_script(async |scenario| check_repair_of_hole(scenario, 1, false).await)
+    })
+}
+
+#[test]
+fn reference_to_an_allocated_hole_after_an_accepted_loss_is_repaired() -> Result<()> {
+    // The repair of the lost copy reads one survivor, and meets only the holes of that one.
+    for punched_index in [0, 1] {
         run_hole_script(async |scenario| {
-            let cluster = &scenario.cluster;
-            scenario.write_neighbors(BLOB).await?;
-            let holders = Vec::from_iter(scenario.list_holders(0));
-            let mut images = [0, 1].map(|index| cluster.capture_image(holders[index]));
-            scenario.free_group(0).await?;
-            // Makes the holes durable.
-            let disk = cluster.get_machine(holders[1]).get_storage().disk;
-            for (name, _) in disk.list_sparse_files().await? {
-                disk.sync_file(name).await?;
-            }
-            cluster.accept_payload_loss();
-            let lost = Vec::from_iter((0..5).filter(|machine| !holders[..2].contains(machine)));
-            lost.iter().for_each(|machine| cluster.destroy(*machine));
-            images[1].disk = disk;
-            for (holder, image) in holders.iter().zip(&images) {
-                cluster.restore_image(*holder, image);
-                cluster.get_machine(*holder).reset_directory_identity();
-            }
-            cluster.heal();
-            sleep_seconds(3).await;
-            let names = lost.iter().map(|machine| cluster.get_machine(*machine).name()).collect();
-            let request =
-                api::DeclareLostRequest { names, accept_data_loss: true, ..Default::default() };
-            scenario.get_service(holders[0])?.declare_lost(&request).await?;
-            (0..3).for_each(|_| drop(cluster.add_machine()));
-            scenario.wait_until_healthy().await?;
-            let copies = scenario.list_locations(0);
-            ensure!(
-                copies.len() == 3 && copies.iter().all(|copy| scenario.has_copy(*copy)),
-                "copies={copies:?}"
-            );
-            Ok(())
-        })
+            check_repair_of_hole(scenario, punched_index, true).await
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn reads_of_holes_in_damaged_segments_add_no_log_entries() -> Result<()> {
+    const READ_COUNT: u64 = 50;
+    run_hole_script(async |scenario| {
+        restore_references_to_holes(scenario, &[0, 1], false).await?;
+        sleep_seconds(60).await;
+        let (group, mut payload) = (scenario.get_group_key(0), scenario.get_file_payload(0)?.1);
+        let node = scenario.get_node(scenario.find_leader()?)?;
+        let map = node.store.member.get_map();
+        payload.locations.retain(|copy| copy.holder().is_some_and(|holder| map.is_up(holder)));
+        ensure!(payload.locations.len() == 2, "locations={:?}", payload.locations);
+        let shard = node.store.replicas.get_led_shard(ShardId(DATA_SHARD))?;
+        let first_index = shard.get_view().stored.get_position().index;
+        for _ in 0..READ_COUNT {
+            let results =
+                node.store.fetch_payloads(&[(&group, &payload)], Priority::Foreground).await;
+            ensure!(results[0].is_err(), "a copy is readable");
+        }
+        sleep_seconds(1).await;
+        let entry_count = shard.get_view().stored.get_position().index - first_index;
+        ensure!(entry_count < READ_COUNT / 2, "entry_count={entry_count}");
+        scenario.delete_group(0).await
     })
 }
 
