@@ -211,6 +211,25 @@ mod tests {
     }
 
     #[test]
+    fn commit_without_operations_creates_its_group() {
+        let cases = [
+            (CommitOutcome::Unknown, 5, true),
+            (CommitOutcome::Unknown, 0, true),
+            (applied(5), 5, true),
+            (applied(5), 0, false),
+            (applied(0), 0, false),
+            (CommitOutcome::Refused, 5, false),
+        ];
+        for (outcome, version, is_legal) in cases {
+            let calls =
+                [(0, Call::Commit(Commit::default(), outcome)), (2, read(version, None, &[]))];
+            let events =
+                calls.map(|(start, call)| Event { group: "g".into(), start, end: start + 1, call });
+            assert_eq!(check_history(&events).is_ok(), is_legal, "{events:?}");
+        }
+    }
+
+    #[test]
     fn checker_accepts_only_expiries_after_the_ttl() {
         let set_ttl = |ttl_us, version| {
             let ttls_us = [(0, ttl_us)].into();

@@ -97,7 +97,9 @@ impl GroupState {
         let kept_offset = commit.kept_record_count.map(|count| length.saturating_sub(count));
         let trim_offset = commit.trim_offset.max(kept_offset).unwrap_or(0);
         self.start_offset = trim_offset.clamp(self.start_offset, length);
-        self.exists |= !commit.puts.is_empty() || !commit.records.is_empty();
+        // A commit without operations creates its group too.
+        self.exists =
+            !commit.deletes_group || !commit.puts.is_empty() || !commit.records.is_empty();
         self.version = None;
     }
 
