@@ -104,3 +104,12 @@ it then installed a snapshot of each of the ten shards, within 15 s.
 
 **From 60% of saturation, the loss of one of five nodes can cause timeouts.** Its leaderships spread by load, but a node
 with two shards then leads three, so leave spare capacity on the slowest node.
+
+## Not built: useful work within a second
+
+At twice the capacity, almost no turn completes within 1 s. These notes are from reading the code; nothing was measured.
+
+- **Three queues each exceed that second.** The client's is FIFO for 9 s. The node's waits up to 1 s, and is always FIFO with a timeout of 10 s, because it turns to the newest call only after a quarter of the timeout.
+  On slow CPUs, the 512 slots alone take over half a second for each call. So a newest-first queue in the client cannot suffice: the calls in flight must follow their latency too.
+- **Newest first starves a closed loop.** A caller with more workers than the window succeeds in FIFO order, and would lose its oldest calls. Its queue has a constant length, while that of an open loop grows.
+  So move old calls to a second queue only while the first one grows, and give the second half of the permits otherwise.
