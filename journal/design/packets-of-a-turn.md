@@ -81,3 +81,17 @@ The detection of slow nodes is unchanged, so they pass their shards on as often 
 
 No step adds a message, or a request to the control group or the archive. While a member is absent, recovering or changing, its shard sends heartbeats every 100 ms, as before.
 A node keeps one map entry for each accepted Raft connection.
+
+## Against acfe92bb on five nodes
+
+Three alternating runs of `turn --groups 3000 --warmup 2 --duration 8` on an idle VM with 8 server vCPUs, both built with `cargo build --release`, so without PGO. They are too short for the steady state.
+50987949 has the fix of NETWORK-13, which gave back a part of the saved packets. On loopback, its client does not use the read in one round trip. No run had an error or a wrong answer.
+
+| Load | Figure | acfe92bb | 50987949 |
+|---|---|---|---|
+| 300 turns/s | CPU time of a turn, us | 3,412 (3,358 to 3,444) | 3,433 (3,220 to 3,518) |
+| 2,000 turns/s | The same | 1,797 (1,754 to 1,997) | 1,801 (1,784 to 1,814) |
+| 2,000 turns/s | Recall p99, ms | 2.97 (2.85 to 7.56) | 3.31 (3.21 to 3.33) |
+| Saturation | Turns/s | 11,530 (11,303 to 12,180) | 13,243 (13,100 to 13,912) |
+
+At normal load on five nodes, the changes since acfe92bb save no CPU time without PGO. The target is 0.55 times.
